@@ -1,6 +1,7 @@
 """Runs servers under a memory limit through steady load, publications, deletions, a pause and an ingest peak.
 
-It needs a writable cgroup v1. It fails if a server is killed, memory grows, or a degradation outlasts its cause.
+It needs a writable cgroup v1. It fails if a server is killed, memory grows, a degradation outlasts its cause, or a
+server loads no graph of the last period.
 """
 
 import contextlib
@@ -23,6 +24,7 @@ from benchmarks.support.cluster_setup import list_processes
 from coengage import Client
 from coengage.core.ids import get_slots, hash_ids
 from coengage.retrieval.live.pool import PROTECTED_SECONDS
+from coengage.roles.server import kernel_compiler
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import GROUP_COUNT, generate_group_events, repeat_in_threads
 from tests.support.waiting import wait_until
@@ -34,6 +36,7 @@ CONFIG = {
 }
 PAUSED_SERVER, BUSY_SERVER_INDEX = "server-0", 1
 PERIOD_COUNT = 10
+LAST_GRAPH_TIMEOUT = 180
 MAX_GROWTH = 1.05
 READ_REQUEST = b"GET /v1/recommendations?user_id=user-0-0-0&count=1 HTTP/1.1\r\nHost: test\r\n\r\n"
 
@@ -44,6 +47,11 @@ class Sample(NamedTuple):
     is_degraded: bool
 
 
+def is_kernel_compiler(process):
+    """That process exits once the kernel cache is complete."""
+    return kernel_compiler.__name__ in process.cmdline()
+
+
 class MemoryLimit:
     """A cgroup for a running node. Its earlier private memory stays outside, so that is deducted from the limit."""
 
@@ -51,12 +59,14 @@ class MemoryLimit:
         lines = Path("/proc/self/cgroup").read_text().splitlines()
         parent = next(line.split(":")[2] for line in lines if ":memory:" in line)
         self._directory = Path(f"/sys/fs/cgroup/memory{parent}/coengage-{node['pid']}")
-        self.processes = list_processes(node)
+        processes = list_processes(node)
+        self.processes = [process for process in processes if not is_kernel_compiler(process)]
         self._earlier_bytes = sum(info.rss - info.shared for info in (item.memory_info() for item in self.processes))
         self._directory.mkdir()
         (self._directory / "memory.limit_in_bytes").write_text(str((limit_mib << 20) - self._earlier_bytes))
-        for process in self.processes:
-            (self._directory / "cgroup.procs").write_text(str(process.pid))
+        for process in processes:
+            with contextlib.suppress(ProcessLookupError):
+                (self._directory / "cgroup.procs").write_text(str(process.pid))
 
     def read_used_mib(self):
         fields = dict(map(str.split, (self._directory / "memory.stat").read_text().splitlines()))
@@ -116,6 +126,11 @@ def run_phases(cluster, client, duration):
     print(f"{version=} has read the peak, {time.monotonic() - peak_end_time:.0f} s after its end")
     assert not any(map(has_dropped_events, endpoints))
     recovery_time = max(time.monotonic(), peak_end_time + PROTECTED_SECONDS + 2)  # The peak also overflows queues.
+    sleep_until(0.9)
+    version = wait_for_offset(
+        cluster.endpoints, client.send_events(generate_group_events(0)).offset, LAST_GRAPH_TIMEOUT
+    )
+    print(f"{version=} has read an event of the last period")
     sleep_until(1)
     return peak_start_time, recovery_time
 

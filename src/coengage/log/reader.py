@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import functools
 import itertools
 import math
@@ -119,6 +120,15 @@ class SegmentReader:
 
     async def read_hides(self, segments: Iterable[Segment]) -> pa.Table:
         return await self.read_rows(segments, RecordType.HIDE)
+
+    def split_slots(self, segments: Iterable[Segment]) -> Iterator["SegmentReader"]:
+        """Yield readers of consecutive slots, each with about _GROUP_BYTES of `segments` or with one slot."""
+        slot_count = max(len(self._slots) * _GROUP_BYTES // max(sum(map(self._estimate_size, segments)), 1), 1)
+        slot_count = 1 << slot_count.bit_length() - 1  # Aligned with the blocks.
+        for start in range(0, len(self._slots), slot_count):
+            reader = copy.copy(self)
+            reader._slots = self._slots[start : start + slot_count]
+            yield reader
 
     async def read_deletions(self, segments: Iterable[Segment], hash_key: bytes) -> pa.Table:
         return await self.read_rows(segments, RecordType.DELETION, hash_key)

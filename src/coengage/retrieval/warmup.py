@@ -48,7 +48,7 @@ def _compile_group(group: tuple[Any, ...]) -> None:
         kernel.compile(get_declared_types(kernel))
 
 
-def _is_compiled(kernel: Any) -> bool:
+def is_compiled(kernel: Any) -> bool:
     return bool(kernel.signatures) or any(Path(kernel.stats.cache_path).glob(f"*.{kernel.__name__}-*.nbi"))
 
 
@@ -58,7 +58,7 @@ def compile_in_background() -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         processes = []
         for index, group in enumerate(KERNEL_GROUPS):
-            if not all(map(_is_compiled, group)):
+            if not all(map(is_compiled, group)):
                 # If a subprocess fails, the first call of its kernel compiles it and reports the error.
                 command = [sys.executable, "-P", "-m", __name__, str(index)]
                 processes.append(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)))

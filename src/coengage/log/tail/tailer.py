@@ -182,10 +182,11 @@ class Subscription:
     async def _apply_hides(self, catalog: Catalog, apply: _Apply) -> None:
         unapplied = Window(self._hide_offset)
         if segments := unapplied.select_segments(catalog.hide_segments):
-            rows = unapplied.select_rows(await self._record_reader.read_hides(segments))
-            hides = await asyncio.to_thread(remove_superseded, RecordType.HIDE, rows)
-            for chunk in _split_table(hides.select(HIDE_SCHEMA.names)):
-                await apply(LogChunk(hides=chunk))
+            for reader in self._record_reader.split_slots(segments):  # All hides together can exceed the memory.
+                rows = unapplied.select_rows(await reader.read_hides(segments))
+                hides = await asyncio.to_thread(remove_superseded, RecordType.HIDE, rows)
+                for chunk in _split_table(hides.select(HIDE_SCHEMA.names)):
+                    await apply(LogChunk(hides=chunk))
         self._hide_offset = max(self._hide_offset, catalog.revision)
 
     async def _apply_deletions(self, catalog: Catalog, apply: _Apply) -> None:

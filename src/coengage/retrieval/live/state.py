@@ -1,6 +1,7 @@
 """The layout of one server's live state for one version. All zeros is the empty state, so nobody initializes it."""
 
 import math
+import mmap
 import os
 from pathlib import Path
 from typing import Any
@@ -108,7 +109,7 @@ def map_live_state(
     new_item_count = min(item_arena_size // _MIN_BYTES_PER_NEW_ITEM, MAX_NEW_ITEM_COUNT)
     counter_count = min(_round_up_to_power_of_two(item_count + _EXPECTED_NEW_ITEM_COUNT), MAX_COUNTER_COUNT)
     queue_count = min(_round_up_to_power_of_two(item_count + _MIN_NEW_ITEM_QUEUE_COUNT), MAX_QUEUE_COUNT)
-    queue_layout = int, QUEUE_LENGTH * queue_count, QUEUE_LENGTH * queue_count if item_count >= queue_count else 0
+    queue_layout = int, QUEUE_LENGTH * queue_count, QUEUE_LENGTH * queue_count
     user_bucket_count = _round_up_to_power_of_two(max(bucket_count, user_count // 2))
     attribute_layout = describe_layout(item_count, item_count + new_item_count, live_bytes)
     layout: dict[str, tuple[Any, int, int]] = {  # Element type, length, and the length that is accessed densely.
@@ -192,4 +193,6 @@ def _map_regions(sizes: dict[str, NDArray[np.int64]], path: Path | None) -> dict
         check_available_memory(sum(int(dense_size) for _, dense_size in sizes.values()), "the live state")
         for (_, dense_size), offset in zip(sizes.values(), offsets, strict=False):
             allocate_huge_pages(memory[offset:][: round(dense_size / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
+            # Without huge pages, one frame of activities could otherwise allocate all of these pages after the check.
+            memory[offset:][: dense_size : mmap.PAGESIZE].sum()
     return {name: memory[offset:][:size] for (name, (size, _)), offset in zip(sizes.items(), offsets, strict=False)}

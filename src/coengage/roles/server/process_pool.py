@@ -14,6 +14,7 @@ from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.roles.server.control_channel import ControlChannel, Handlers
 from coengage.roles.server.http.tls import PublicCertificate
+from coengage.roles.server.kernel_compiler import fill_kernel_cache
 from coengage.roles.server.listener import ListenerHandles
 from coengage.roles.server.request_process import ProcessSettings
 from coengage.roles.server.shared_memory import map_shared_file
@@ -36,6 +37,7 @@ class ProcessPool:
         self._versions: dict[int, VersionLocation] = {}
         self._routes: dict[int, list[ShardRoute]] = {}
         self._ping_deadlines = [time.monotonic() + _FIRST_PING_TIMEOUT] * settings.process_count
+        self._compilation_ended = asyncio.Event()
 
     def get_fault(self) -> str | None:
         """Report the processes that are paused, blocked or fail to start."""
@@ -45,10 +47,15 @@ class ProcessPool:
     async def run(self, create_handlers: Callable[[], Handlers]) -> None:
         """Run until cancelled. Each new process calls its own `create_handlers()` by name."""
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(fill_kernel_cache()).add_done_callback(lambda _: self._compilation_ended.set())
             for process_index in range(self._settings.process_count):
                 tasks.create_task(self._supervise_process(process_index, create_handlers))
             await process_membership.wait_until_joined()
             await self._broadcast("set_identity", process_membership.identity)
+
+    async def wait_for_kernels(self) -> None:
+        """Call this before any process opens a version."""
+        await self._compilation_ended.wait()
 
     async def load_version(self, files: VersionLocation) -> None:
         """Return when every process that accepts connections has loaded the version."""

@@ -20,7 +20,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
-from coengage.retrieval.warmup import compile_event_loop_kernels, compile_kernels
+from coengage.retrieval.warmup import compile_event_loop_kernels
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.batching.direct import DirectResponder, compile_direct_kernel
@@ -34,6 +34,7 @@ from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.tls import PublicCertificate, TlsTransport
+from coengage.roles.server.kernel_compiler import can_fill_kernel_cache, compile_all_kernels
 from coengage.roles.server.listener import Acceptor, ListenerHandles
 from coengage.roles.server.main_requests import MainProcessClient
 from coengage.roles.server.metrics import SharedMetrics
@@ -69,11 +70,6 @@ def lower_background_priority() -> None:
     """Let requests preempt the default executor's threads, which load versions and replay the log."""
     executor = ThreadPoolExecutor(initializer=os.nice, initargs=(_BACKGROUND_NICENESS,))  # Per thread on Linux.
     asyncio.get_running_loop().set_default_executor(executor)
-
-
-def _compile_all_kernels() -> None:
-    compile_kernels()
-    compile_direct_kernel()
 
 
 class RequestProcess:
@@ -158,7 +154,8 @@ class RequestProcess:
             self._failover_acceptor.start()
             start_task(self._clients.enforce_timeouts())
             start_task(self._clients.stalls.run())
-            start_task(asyncio.to_thread(_compile_all_kernels))  # In a new cluster, this overlaps the first build.
+            if not can_fill_kernel_cache():
+                start_task(asyncio.to_thread(compile_all_kernels))  # In a new cluster, this overlaps the first build.
 
     async def answer_ping(self) -> bool:
         return True

@@ -3,6 +3,7 @@
 import functools
 import time
 from collections.abc import Callable
+from typing import Any
 
 from coengage.core.clock import CLOCK_ID, read_clock
 from coengage.jit.arrays import get_array_address
@@ -98,6 +99,9 @@ def _answer_slice(state: DirectState, steps: LocalSteps, queue_length: int, arri
         if state.is_sent:
             queue.end_row, queue.id_size = start_row, id_size
     return count
+
+
+DIRECT_KERNELS: tuple[Any, ...] = (_answer_slice,)
 
 
 @functools.cache  # Compiling takes a lock that all processes of the machine share.

@@ -10,7 +10,9 @@ from coengage.core.clock import read_clock
 from coengage.core.resources import read_memory
 
 _MAX_SAMPLE_AGE = 1.0
+_MAX_UNSAMPLED_SIZE = 1 << 20  # A sample may predate the allocation of an image or a live state.
 _MIN_RECLAIM_INTERVAL = 1.0
+_RELEASE_TIMEOUT, _RELEASE_POLL_INTERVAL = 3.0, 0.02
 _LIBC = ctypes.CDLL(None)
 _M_MMAP_THRESHOLD, _M_ARENA_MAX = -3, -8  # From <malloc.h>.
 
@@ -31,22 +33,38 @@ class AvailableMemory:
 
     def __init__(self) -> None:
         self.reclaimers: list[Callable[[], Awaitable[None]]] = []  # Each frees memory that no request needs.
+        self.load_interrupters: list[Callable[[], bool]] = []  # See `HeldVersions.interrupt_loads`.
         self._reclaimed_at = 0.0
         self.update_sample()
 
     def update_sample(self) -> None:
         (self.total_bytes, self.available_bytes), self._sampled_at = read_memory(), read_clock()
 
-    async def reserve_bytes(self, size: int, margin: int) -> bool:
+    def reserve_free_bytes(self, size: int, margin: int) -> bool:
         """Return whether `margin` bytes stay available after an allocation of `size`."""
-        if self.available_bytes < size + margin or read_clock() - self._sampled_at > _MAX_SAMPLE_AGE:
-            self.update_sample()
-        if self.available_bytes < size + margin and read_clock() - self._reclaimed_at > _MIN_RECLAIM_INTERVAL:
-            for reclaim in (*self.reclaimers, trim_heap):
-                await reclaim()
-            self._reclaimed_at = read_clock()
+        is_outdated = size > _MAX_UNSAMPLED_SIZE or read_clock() - self._sampled_at > _MAX_SAMPLE_AGE
+        if self.available_bytes < size + margin or is_outdated:
             self.update_sample()
         if self.available_bytes < size + margin:
             return False
         self.available_bytes -= size
+        return True
+
+    async def reserve_bytes(self, size: int, margin: int) -> bool:
+        """Like `reserve_free_bytes`, but call the `reclaimers` in a shortage."""
+        is_reserved = self.reserve_free_bytes(size, margin)
+        if is_reserved or read_clock() - self._reclaimed_at <= _MIN_RECLAIM_INTERVAL:
+            return is_reserved
+        for reclaim in (*self.reclaimers, trim_heap):
+            await reclaim()
+        self._reclaimed_at = read_clock()
+        return self.reserve_free_bytes(size, margin)
+
+    async def reserve_with_priority(self, size: int, margin: int) -> bool:
+        """Like `reserve_bytes`, but in a shortage, interrupt the loads of later versions and wait for their memory."""
+        deadline = read_clock() + _RELEASE_TIMEOUT
+        while not await self.reserve_bytes(size, margin):
+            if read_clock() > deadline or not any(interrupt() for interrupt in self.load_interrupters):
+                return False
+            await asyncio.sleep(_RELEASE_POLL_INTERVAL)
         return True

@@ -23,6 +23,7 @@ from coengage.roles.server.versions.shard_loader import LoadedShard, MalformedGr
 
 UNLOAD_DELAY = 5.0  # For the requests in flight on any server.
 _COLLECTION_DELAYS = 0.1, 1.0  # The second is for a thread that outlasts a cancelled attempt.
+_RELEASE_SECONDS = _COLLECTION_DELAYS[-1] + 0.5
 MIN_RETRY_DELAY = 0.25
 MAX_RETRY_DELAY = 4.0
 SLOW_CURRENT_LOAD_SECONDS, SLOW_PENDING_LOAD_SECONDS = 300.0, 900.0
@@ -62,7 +63,14 @@ class _HeldVersion:
     retraction_bound: int
     unload_time: float | None = None
     load_start_time: float = field(default_factory=read_clock)
+    has_attempt: bool = False
+    interruption: asyncio.Timeout | None = None  # Set while an attempt is neither ready nor being released.
     task: asyncio.Task[None] = field(init=False)
+
+    def disable_interruption(self) -> None:
+        if self.interruption and not self.interruption.expired():
+            self.interruption.reschedule(None)
+        self.interruption = None
 
 
 class HeldVersions:
@@ -82,6 +90,7 @@ class HeldVersions:
         self._snapshot = Snapshot()
         self._held: dict[int, _HeldVersion] = {}
         self._routes: dict[int, list[ShardRoute]] = {}
+        self._release_deadline = 0.0  # Until this `read_clock` time, a refused attempt may still hold memory.
 
     def get_load_states(self) -> dict[int, ShardLoadState]:
         return {version: held.load_state for version, held in self._held.items()}
@@ -98,6 +107,18 @@ class HeldVersions:
             if state.phase != "ready" and not state.error and read_clock() - held.load_start_time > timeout:
                 return f"has not loaded version {held.version} within {timeout:g} s"
         return None
+
+    def interrupt_loads(self) -> bool:
+        """Fail the attempts to load a version beside the ready current one. Return whether memory may become free."""
+        current = self._snapshot.publication.current
+        served = self._held.get(current.version) if current else None
+        if served is None or served.load_state.phase != "ready":
+            return False
+        attempts = [held for held in self._held.values() if held.has_attempt and held.load_state.phase != "ready"]
+        for held in attempts:
+            if held.interruption and held.interruption.when() is None:
+                held.interruption.reschedule(0)
+        return bool(attempts) or read_clock() < self._release_deadline
 
     def apply_snapshot(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
@@ -146,7 +167,7 @@ class HeldVersions:
         retry_delay, was_refused = MIN_RETRY_DELAY, False
         while not held.load_state.malformed:
             try:
-                await run_isolated(self._load_version(held))
+                await run_isolated(self._run_attempt(held))
             except Exception as error:
                 cause = f"{type(error).__name__}: {error}"
                 logger.warning(
@@ -154,6 +175,7 @@ class HeldVersions:
                 )
                 if was_refused := isinstance(error, MemoryShortageError):
                     self._host.record_refusal(held.version, held.graph.build_id)
+                    self._release_deadline = read_clock() + _RELEASE_SECONDS
                 is_malformed = isinstance(error, MalformedGraphError)
                 self._set_load_state(
                     held, ShardLoadState(held.load_state.shard, error=cause[:1000], malformed=is_malformed)
@@ -167,6 +189,18 @@ class HeldVersions:
                     await self._allocator.finish_releases()
             await asyncio.sleep(retry_delay)
             retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
+
+    async def _run_attempt(self, held: _HeldVersion) -> None:
+        try:
+            async with asyncio.timeout(None) as interruption:
+                held.has_attempt, held.interruption = True, interruption
+                await self._load_version(held)
+        except TimeoutError:
+            if interruption.expired():
+                raise MemoryShortageError("the served version needs the memory for its live state") from None
+            raise
+        finally:
+            held.has_attempt, held.interruption = False, None
 
     def _is_loading_current_version(self, next_version: int) -> bool:
         current = self._snapshot.publication.current
@@ -193,10 +227,12 @@ class HeldVersions:
             await self._host.load(held.version, loaded.manifest, loaded.shard, loaded.image_path)
             self._set_load_state(held, replace(held.load_state, phase="mapped"))
             await self._host.replay(held.version)
+            held.disable_interruption()
             self._set_load_state(held, ShardLoadState(loaded.shard, "ready"))
             logger.info("version is ready", version=held.version, shard=loaded.shard)
             await asyncio.shield(loaded.restoration)
         finally:
+            held.disable_interruption()
             was_ready = held.load_state.phase == "ready"
             self._set_load_state(held, replace(held.load_state, phase="loading"))
             await self._host.unload(held.version)

@@ -36,8 +36,9 @@ async def create_image(
         await asyncio.shield(copy)
         yield image.path
     finally:
-        await asyncio.gather(copy, return_exceptions=True)  # Its threads must not write to a reused descriptor.
-        allocator.release_file(image)
+        # Its threads must not write to a reused descriptor. The callback also runs after a second cancellation.
+        copy.add_done_callback(lambda _: allocator.release_file(image))
+        await asyncio.wait([copy])
 
 
 def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Path, thread_count: int) -> None:

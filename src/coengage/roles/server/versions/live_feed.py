@@ -246,7 +246,7 @@ class LiveFeed:
             await self._pacer.wait_for_bytes(len(frame.activities) + len(frame.keys))
 
     async def _apply_frame(self, frame: ActivityFrame) -> None:
-        if frame.keys or frame.has_dropped_events:
+        if (frame.keys or frame.has_dropped_events) and self.account.admit_frame(frame):
             may_defer = self._resources.memory.available_bytes >= MAX_BACKLOG_BYTES + LOADING_MARGIN
             apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), may_defer)
             is_inline = len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS

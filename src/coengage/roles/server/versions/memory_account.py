@@ -9,7 +9,7 @@ import pyarrow as pa
 from coengage.core.clock import read_clock
 from coengage.core.resources import LOADING_MARGIN, SERVING_MARGIN, compute_version_memory
 from coengage.log.tail.tailer import LogChunk
-from coengage.retrieval.live.activity_log import ActivityLog
+from coengage.retrieval.live.activity_log import ActivityFrame, ActivityLog
 from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
@@ -18,6 +18,7 @@ _SERVED_SHARE = 0.7  # Of two versions' memory for events. The next version gets
 _COMPLETE_ACTIVITY_SHARE = 1 / 16  # Of the server's memory.
 _MIN_REPLACED_SHARE = 1 / 16  # Of the attributes' arena, for a replay that only prevents it from filling.
 _TABLE_COPY_COUNT, _BYTES_PER_ROW = 3, 200  # Upper bounds on what applying a table takes, buffers included.
+_MAX_UNRESERVED_HIDE_BYTES = SERVING_MARGIN // 4
 
 
 def compute_limit_floor(total_bytes: int) -> int:
@@ -48,6 +49,7 @@ class MemoryAccount:
         self._unread_bytes = self._kept_event_count = 0  # After the log cut.
         self._chunk_offsets, self._chunk_lengths = array.array("q"), array.array("q")  # Of all events after it.
         self._max_chunk_size = 0  # In this read of the log. The tailer decodes the next chunk before it is admitted.
+        self._unreserved_hide_bytes = 0  # An estimate for the hides since memory was last available.
         self._drop_cause: str | None = None
         activity_log.limit_complete_size(int(_COMPLETE_ACTIVITY_SHARE * memory.total_bytes))
 
@@ -103,33 +105,63 @@ class MemoryAccount:
             self._unread_bytes += sum(usage.size for usage in self._arenas) - previous_size
 
     async def admit_chunk(self, chunk: LogChunk) -> LogChunk:
-        """Return `chunk` without the events and attributes that don't fit. Hides and deletions always apply."""
-        size, can_refuse = sum(map(_estimate_size, (chunk.events, chunk.attributes, chunk.hides))), self.can_refuse()
-        cause, tables = None, {"events": chunk.events, "attributes": chunk.attributes}
+        """Return `chunk` without the events and attributes that don't fit. A refused version gets no rows."""
+        size = sum(map(_estimate_size, (chunk.events, chunk.attributes, chunk.hides)))
+        tables = {"events": chunk.events, "attributes": chunk.attributes}
         self._max_chunk_size = max(self._max_chunk_size, size) if chunk.read_at is None else size
-        margin = (LOADING_MARGIN if can_refuse else SERVING_MARGIN) + self._max_chunk_size - size
+        hide_bytes = self._unreserved_hide_bytes + _estimate_size(chunk.hides)
+        has_excess_hides = len(chunk.hides) > 0 and hide_bytes > _MAX_UNRESERVED_HIDE_BYTES
+        cause = await self._reserve_memory(size, has_excess_hides or any(map(len, tables.values())))
         if self.refusal:
-            cause = self.refusal
-        elif not await self._memory.reserve_bytes(size, margin):
-            self.shortage_time = read_clock()
-            cause = (
-                f"only {self._memory.available_bytes >> 20} of {self._memory.total_bytes >> 20} MiB of memory "
-                f"were available, with {self.get_total_bytes() >> 20} MiB in this version"
-            )
-            self.refusal = cause if can_refuse and self.can_refuse() else None
-        elif self.get_event_bytes() >= (limit := self.get_event_limit()):
+            return LogChunk()
+        self._unreserved_hide_bytes = hide_bytes if cause else 0
+        if cause and has_excess_hides:
+            # No further ID gets a key, and an item without a key is never served.
+            self._record_drop(cause, _estimate_size(chunk.hides))
+            self._live.items.new_keys.arena.usage.is_full = True
+        if cause is None and self.get_event_bytes() >= (limit := self.get_event_limit()):
             cause, tables = _describe_limit(limit), {"events": chunk.events}
         self._live.status.refuses_new_items = cause is not None
         if len(chunk.events):
             self._count_events(chunk.events, cause is None and not any(usage.is_full for usage in self._arenas))
         if cause is None or not any(map(len, tables.values())):
             return chunk
-        self._drop_cause, self._live.status.has_dropped_events = self.get_drop_cause() or cause, True
-        self.dropped_bytes += sum(map(_estimate_size, tables.values()))
+        self._record_drop(cause, sum(map(_estimate_size, tables.values())))
         if len(chunk.events):
             self._log.lacks_events = True
             self.has_dropped_unread_events |= chunk.events["offset"][-1].as_py() > self._loaded.manifest.log_offset
         return chunk._replace(**{name: table[:0] for name, table in tables.items()})
+
+    def admit_frame(self, frame: ActivityFrame) -> bool:
+        """Return False if the version is refused. Any other version needs the removals of every frame."""
+        size = _TABLE_COPY_COUNT * (len(frame.activities) + len(frame.keys) + len(frame.new_ids))
+        if not self.refusal and self.can_refuse() and not self._memory.reserve_free_bytes(size, LOADING_MARGIN):
+            self.refusal = self._describe_shortage()
+        return self.refusal is None
+
+    async def _reserve_memory(self, size: int, may_drop_rows: bool) -> str | None:
+        """Return the cause if `size` bytes don't fit. A version that loads beside an older one is then refused."""
+        can_refuse = self.can_refuse()
+        margin = (LOADING_MARGIN if can_refuse else SERVING_MARGIN) + self._max_chunk_size - size
+        # An incomplete version must not interrupt the load of the version that replaces it.
+        has_priority = may_drop_rows and not can_refuse and not self._live.status.has_dropped_events
+        reserve = self._memory.reserve_with_priority if has_priority else self._memory.reserve_bytes
+        if self.refusal or await reserve(size, margin):
+            return self.refusal
+        self.shortage_time, cause = read_clock(), self._describe_shortage()
+        if can_refuse and self.can_refuse():
+            self.refusal = cause
+        return cause
+
+    def _describe_shortage(self) -> str:
+        return (
+            f"only {self._memory.available_bytes >> 20} of {self._memory.total_bytes >> 20} MiB of memory "
+            f"were available, with {self.get_total_bytes() >> 20} MiB in this version"
+        )
+
+    def _record_drop(self, cause: str, size: int) -> None:
+        self._drop_cause, self._live.status.has_dropped_events = self.get_drop_cause() or cause, True
+        self.dropped_bytes += size
 
     def _count_events(self, events: pa.Table, are_kept: bool) -> None:
         offsets = events["offset"].to_numpy()

@@ -101,6 +101,9 @@ class VersionReconciler:
     def describe_slow_load(self) -> str | None:
         return self._versions.describe_slow_load()
 
+    def interrupt_loads(self) -> bool:
+        return self._versions.interrupt_loads()
+
     async def release_standby(self) -> None:
         await self._loader.release_standby()
 

@@ -71,6 +71,7 @@ class VersionLoader:
         self._feed_tasks: dict[Path, asyncio.Task[None]] = {}
 
     async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
+        await self._request_processes.wait_for_kernels()
         clock = await self._tailer.synchronize_clock()
         if image_path not in self._live_files:
             self._live_files[image_path] = _LiveFiles(
