@@ -44,7 +44,6 @@ async def test_refused_attempt_is_freed_without_an_automatic_collection(monkeypa
         await cancel_tasks(task)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="weakened-1: a load takes memory between its checks")
 async def test_load_checks_the_memory_before_a_peers_frame(set_memory, cluster):
     sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
     receiver.feed.pause()

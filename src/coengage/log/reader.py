@@ -56,7 +56,9 @@ class SegmentReader:
         slots: range,
         prefetched: RangeContents | None = None,
         archive: Archive | None = None,
+        max_group_bytes: float = math.inf,
     ) -> None:
+        self._max_group_bytes = max_group_bytes
         self._files, self._slots, self._prefetched, self._archive = files, slots, prefetched, archive
         first_index = slots.start // len(slots) % len(storage_nodes)  # Spreads the readers of adjacent ranges evenly.
         self._addresses = (*storage_nodes[first_index:], *storage_nodes[:first_index])
@@ -64,13 +66,16 @@ class SegmentReader:
     def _estimate_size(self, segment: Segment) -> int:
         return segment.decoded_size * max(len(self._slots), segment.block_width) // SLOT_COUNT
 
+    def _get_group_bytes(self) -> int:
+        return int(min(self._max_group_bytes, _GROUP_BYTES))
+
     def _group_segments(self, segments: Iterable[Segment]) -> Iterator[list[Segment]]:
         """Split `segments`, in order, into groups of one format. A group has a bounded size or a single segment."""
         group: list[Segment] = []
         group_size = 0
         for segment in segments:
             size = self._estimate_size(segment)
-            if group and (group_size + size > _GROUP_BYTES or _get_format(segment) != _get_format(group[0])):
+            if group and (group_size + size > self._get_group_bytes() or _get_format(segment) != _get_format(group[0])):
                 yield group
                 group, group_size = [], 0
             group.append(segment)
@@ -93,7 +98,7 @@ class SegmentReader:
                 blocks, contents = await (next_fetch or self._fetch_blocks(group, is_bulk))
                 if index < len(groups):
                     next_fetch = asyncio.create_task(self._fetch_blocks(groups[index], is_bulk))
-                if group[0].is_merged and self._estimate_size(group[0]) > _GROUP_BYTES:
+                if group[0].is_merged and self._estimate_size(group[0]) > self._get_group_bytes():
                     for start, end in _find_stripe_bounds(blocks):  # Bounds the temporary memory.
                         rows = await asyncio.to_thread(
                             decode_blocks, blocks[start:end], contents[start:end], self._slots
@@ -122,8 +127,9 @@ class SegmentReader:
         return await self.read_rows(segments, RecordType.HIDE)
 
     def split_slots(self, segments: Iterable[Segment]) -> Iterator["SegmentReader"]:
-        """Yield readers of consecutive slots, each with about _GROUP_BYTES of `segments` or with one slot."""
-        slot_count = max(len(self._slots) * _GROUP_BYTES // max(sum(map(self._estimate_size, segments)), 1), 1)
+        """Yield readers of consecutive slots, each with about one group's bytes of `segments`, or one slot."""
+        total_bytes = max(sum(map(self._estimate_size, segments)), 1)
+        slot_count = max(len(self._slots) * self._get_group_bytes() // total_bytes, 1)
         slot_count = 1 << slot_count.bit_length() - 1  # Aligned with the blocks.
         for start in range(0, len(self._slots), slot_count):
             reader = copy.copy(self)

@@ -15,6 +15,7 @@ import structlog
 from coengage.config import Config
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.resources import read_memory
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
 from coengage.events.attributes import ATTRIBUTE_SCHEMA
@@ -32,6 +33,7 @@ from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 MAX_CHUNK_ROWS = 250_000
+_GROUP_MEMORY_SHARE = 1 / 512  # Fetching, decoding and applying a group of segments takes several times its size.
 _POLL_TIMEOUT = 10.0
 _PRIORITY_LAG = 3.0  # A replay makes bulk reads until its lag first falls below this.
 
@@ -82,8 +84,9 @@ class LogTailer:
     def subscribe(self, slots: range, log_offset: int) -> "Subscription":
         """Subscribe to the events above `log_offset` or within the pool window."""
         storage_nodes = self._config.cluster.storage_nodes
-        event_reader = SegmentReader(self._files, storage_nodes, slots, self._prefetched)
-        record_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT))
+        group_bytes = _GROUP_MEMORY_SHARE * read_memory().total_bytes
+        event_reader = SegmentReader(self._files, storage_nodes, slots, self._prefetched, max_group_bytes=group_bytes)
+        record_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT), max_group_bytes=group_bytes)
         tombstones = self._tombstone_caches.setdefault(slots, TombstoneCache(self._etcd, event_reader))
         wait_for_segments = functools.partial(self._wait_for_segments, slots)
         return Subscription(

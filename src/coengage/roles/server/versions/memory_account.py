@@ -16,6 +16,7 @@ from coengage.roles.server.versions.loaded_version import LoadedVersion
 _MAX_LIMIT_FLOOR, _LIMIT_FLOOR_SHARE = 512 << 20, 1 / 8
 _SERVED_SHARE = 0.7  # Of two versions' memory for events. The next version gets the events that follow its log cut.
 _COMPLETE_ACTIVITY_SHARE = 1 / 16  # Of the server's memory.
+_VERSION_ACTIVITY_SHARE, _MIN_ACTIVITY_BYTES = 1 / 4, 16 << 20  # Of a version's memory. It binds below 2.3 GiB.
 _MIN_REPLACED_SHARE = 1 / 16  # Of the attributes' arena, for a replay that only prevents it from filling.
 _TABLE_COPY_COUNT, _BYTES_PER_ROW = 3, 200  # Upper bounds on what applying a table takes, buffers included.
 _MAX_UNRESERVED_HIDE_BYTES = SERVING_MARGIN // 4
@@ -29,6 +30,11 @@ def compute_event_limit(total_bytes: int, other_bytes: int) -> int:
     """Return the limit on the event bytes of a version that holds `other_bytes` beside them."""
     limit = int(2 * _SERVED_SHARE * (compute_version_memory(total_bytes) - other_bytes))
     return max(limit, compute_limit_floor(total_bytes))
+
+
+def _compute_activity_limit(total_bytes: int) -> int:
+    version_limit = max(_VERSION_ACTIVITY_SHARE * compute_version_memory(total_bytes), _MIN_ACTIVITY_BYTES)
+    return int(min(_COMPLETE_ACTIVITY_SHARE * total_bytes, version_limit))
 
 
 def _estimate_size(table: pa.Table) -> int:
@@ -51,7 +57,7 @@ class MemoryAccount:
         self._max_chunk_size = 0  # In this read of the log. The tailer decodes the next chunk before it is admitted.
         self._unreserved_hide_bytes = 0  # An estimate for the hides since memory was last available.
         self._drop_cause: str | None = None
-        activity_log.limit_complete_size(int(_COMPLETE_ACTIVITY_SHARE * memory.total_bytes))
+        activity_log.limit_complete_size(_compute_activity_limit(memory.total_bytes))
 
     def get_shared_bytes(self) -> int:
         """Return the size of the image and of the live state, with its attributes and registered IDs."""
