@@ -5,8 +5,6 @@ import gc
 import weakref
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
 from coengage.core.resources import MemoryShortageError
 from coengage.core.tasks import cancel_tasks
 from coengage.publication.records import ShardLoadState
