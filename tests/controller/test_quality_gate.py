@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import signal
+import time
 from dataclasses import replace
 from unittest.mock import AsyncMock, Mock
 
@@ -66,7 +67,9 @@ async def test_graph_passes_at_the_deadline_or_if_its_cut_has_a_retraction(retra
     loop.publication.current.graph = SERVED
     gate = QualityGate(Config(), None, None, loop)
     gate._has_large_import = AsyncMock(return_value=False)
-    assert bool(await gate.decide_hold(replace(SERVED, log_offset=50, item_count=8000), BuildStatus())) == is_held
+    for started_at in None, time.time() - 7200:  # The controller's wall clock may step during the build.
+        graph, status = replace(SERVED, log_offset=50, item_count=8000), BuildStatus(started_at=started_at)
+        assert bool(await gate.decide_hold(graph, status)) == is_held
 
 
 def generate_events(event_count):

@@ -354,7 +354,8 @@ class BuildRunner:
             await self._leadership.write([put])
         graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
         is_requested = self.status.is_request_pending(inputs.request_id)
-        if not is_requested and (hold := await self._gate.decide_hold(graph, self.status)):
+        build_seconds = read_clock() - cut_clock_time
+        if not is_requested and (hold := await self._gate.decide_hold(graph, self.status, build_seconds)):
             await self._leadership.write([Delete(BUILD_INPUTS_PREFIX, prefix=True)])  # This build has ended.
             logger.warning("graph held back", build_id=graph.build_id, deviations=hold.deviations)
             self._switch_driver.hold = hold

@@ -111,18 +111,18 @@ class QualityGate:
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, switch_driver: SwitchDriver) -> None:
         self._config, self._etcd, self._files, self._switch_driver = config, etcd, files, switch_driver
 
-    async def decide_hold(self, graph: GraphSummary, status: BuildStatus) -> Hold | None:
+    async def decide_hold(self, graph: GraphSummary, status: BuildStatus, build_seconds: float = 0.0) -> Hold | None:
         """Return the hold of a `graph` that no operator has requested, or None if it is to be published."""
-        loop, now = self._switch_driver, time.time()
+        loop = self._switch_driver
         if not self._config.build.quality_gate or not loop.publication.current or loop.switch.is_shard_lost:
             return None
-        max_age = get_max_published_age(self._config, now - (status.started_at or now))
+        max_age = get_max_published_age(self._config, build_seconds)
         remaining_seconds = max_age - (loop.get_newest_age() or 0)
         deviations = await self._compare_graphs(loop.publication.current.graph, graph, status)
         applies_retraction = loop.has_new_retraction and loop.switch.retraction_offset <= graph.log_offset
         if not deviations or remaining_seconds <= 0 or applies_retraction or await self._has_large_import(graph):
             return None
-        return Hold(graph, deviations, max_age, now + remaining_seconds)
+        return Hold(graph, deviations, max_age, time.time() + remaining_seconds)
 
     async def _compare_graphs(self, served: GraphSummary, graph: GraphSummary, status: BuildStatus) -> list[str]:
         """Return the deviations of `graph`. Each graph counts the events that its own weights use."""
