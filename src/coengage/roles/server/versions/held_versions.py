@@ -222,10 +222,18 @@ class HeldVersions:
         async with loaded.resources:
             await self._serve_version(held, loaded)
 
+    def _is_awaiting_shards(self, held: _HeldVersion) -> bool:
+        """Return whether `held` is pending, and has a shard that no server has mapped. A replay would skip it."""
+        pending = self._snapshot.publication.pending
+        peer_routes = (route for shard, route in enumerate(held.routes) if shard != held.load_state.shard)
+        return bool(pending and pending.version == held.version) and not all(route.mapped for route in peer_routes)
+
     async def _serve_version(self, held: _HeldVersion, loaded: LoadedShard) -> None:
         try:
             await self._host.load(held.version, loaded.manifest, loaded.shard, loaded.image_path)
             self._set_load_state(held, replace(held.load_state, phase="mapped"))
+            while self._is_awaiting_shards(held):
+                await asyncio.sleep(0.02)
             await self._host.replay(held.version)
             held.disable_interruption()
             self._set_load_state(held, ShardLoadState(loaded.shard, "ready"))
