@@ -4,6 +4,7 @@ import asyncio
 import errno
 import signal
 import subprocess
+import threading
 from unittest.mock import AsyncMock, Mock
 
 import click
@@ -149,4 +150,38 @@ def test_restart_with_an_invalid_source_keeps_the_keys_that_the_server_wrote(sup
 def test_reload_without_changes_does_not_prevent_a_restart_on_a_full_disk(supervisor, monkeypatch):
     fail_writes(monkeypatch)
     supervisor.reload_servers()
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+
+
+def test_outdated_keys_of_a_concurrent_update_do_not_count_as_an_edit(supervisor, tmp_path, monkeypatch):
+    def write_and_start_other_update(*arguments):
+        write_config(*arguments)
+        monkeypatch.setattr(source_module, "write_config", write_config)
+        server_update.start()
+        server_update.join(0.5)  # It times out if the updates exclude each other.
+
+    arguments = tmp_path / "config/server-0.toml", load_config(write_source(tmp_path, "revoked"))
+    server_update = threading.Thread(target=reloading.update_generated_file, args=arguments)
+    write_config = source_module.write_config
+    monkeypatch.setattr(source_module, "write_config", write_and_start_other_update)
+    write_source(tmp_path, "new")
+    supervisor.reload_servers()
+    server_update.join()
+    supervisor.reload_servers()
+    assert read_generated_keys(tmp_path) == ("new",)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_restart_with_an_unreadable_source_does_not_write_the_keys_of_a_failed_update(supervisor, tmp_path, is_deleted):
+    source_path = write_source(tmp_path, "revoked")
+    with pytest.MonkeyPatch.context() as patch:
+        fail_writes(patch)
+        supervisor.reload_servers()
+    reloading.update_generated_file(tmp_path / "config/server-0.toml", load_config(write_source(tmp_path, "new")))
+    source_path.write_text("[")
+    if is_deleted:
+        source_path.unlink()
+    assert list_restarted_roles(supervisor) == ["worker"]
+    assert read_generated_keys(tmp_path) == ("new",)
+    write_source(tmp_path, "new")
     assert list_restarted_roles(supervisor) == ["server", "worker"]

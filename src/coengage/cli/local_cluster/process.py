@@ -74,10 +74,14 @@ class NodeProcess:
     def _update_file(self) -> None:
         """A restart reads the source too, because a SIGHUP may have gone only to the server."""
         with self._file_lock:
-            with contextlib.suppress(InvalidInputError, OSError):
-                if (source := read_config_source()) and Path(source.path).is_file():  # Reading a pipe could block.
+            try:
+                # Reading a pipe could block.
+                if (source := read_config_source()) and (Path(source.path).is_file() or not Path(source.path).exists()):
                     self._source_config = read_source_changes(self.config, source)
                     self._is_file_outdated = has_source_changed(self._config_path, self._source_config)
+            except (InvalidInputError, OSError):
+                if self._is_file_outdated or not self._config_path.exists():
+                    raise  # The server may have reloaded newer keys than those of `_source_config`.
             if self._is_file_outdated or not self._config_path.exists():
                 update_generated_file(self._config_path, self._source_config)
                 self._is_file_outdated = False

@@ -15,10 +15,12 @@ from coengage.config.source import (
     RELOADED_FIELDS,
     ConfigSource,
     apply_file_edits,
+    has_source_changed,
     read_config_source,
     regenerate_config,
 )
 from coengage.core.errors import InvalidInputError
+from coengage.core.process_locks import acquire_directory_lock
 from coengage.etcd.membership import Registration
 from coengage.roles.server.http.tls import read_public_certificate
 from coengage.roles.server.process_pool import ProcessPool
@@ -43,15 +45,17 @@ def read_source_changes(config: Config, source: ConfigSource) -> Config:
 
 def update_generated_file(config_path: Path, config: Config) -> None:
     """Copy `config.security` to the server's file, which a restart reads. A missing file gets all of `config`."""
-    base = load_config(config_path) if config_path.exists() else config
-    regenerate_config(config_path, base.model_copy(update={"security": config.security}))
+    with acquire_directory_lock(config_path.parent):  # Both `up` and the server write the file and its source record.
+        base = load_config(config_path) if config_path.exists() else config
+        regenerate_config(config_path, base.model_copy(update={"security": config.security}))
 
 
 def _load_security(config_path: Path, config: Config) -> SecurityConfig:
     if source := read_config_source():
         changed = read_source_changes(config, source)
         with contextlib.suppress(OSError):  # On a full disk, `up` updates the file before it restarts this server.
-            update_generated_file(config_path, changed)
+            if has_source_changed(config_path, changed) or not config_path.exists():
+                update_generated_file(config_path, changed)
         return _merge_security(apply_file_edits(config_path, changed).security, config.security)
     return _merge_security(load_config(config_path, os.environ).security, config.security)
 
@@ -68,7 +72,7 @@ async def reload_on_signal(
             await reload_requested.wait()
             reload_requested.clear()
             try:
-                security = _load_security(config_path, config)
+                security = await asyncio.to_thread(_load_security, config_path, config)
                 await pool.set_security(security, read_public_certificate(security))
                 registration.set_config(config.model_copy(update={"security": security}))
             except (InvalidInputError, OSError) as error:
