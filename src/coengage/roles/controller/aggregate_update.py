@@ -106,8 +106,11 @@ def update_aggregates(
         last_offsets = [segment.last_offset for segment in segments]
         id_bytes = max(sum(segment.decoded_size for segment in segments) - _ROW_BYTES * part.row_count, 0)
         rows = LogRows(part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset, id_bytes)
-        if (totals := merger.merge_rows(rows, unread_offset)) is not None and not skip_damaged:
-            for segment, row_count, row_checksum in zip(segments, *totals.tolist(), strict=True):
+        if (totals := merger.merge_rows(rows, unread_offset)) is None:
+            return
+        for segment, row_count, row_checksum in zip(segments, *totals.tolist(), strict=True):
+            read_counts[segment] = row_count
+            if not skip_damaged:
                 _check_segment(segment, row_count, row_checksum)
                 checksums[segment.last_offset] = row_checksum
 
@@ -147,12 +150,17 @@ def update_aggregates(
     merger = AggregateMerger(executor, cut.config, event_budget, _adopt_aggregates(previous, cut, published_offset))
     checksums, stored_offset = dict(merger.aggregates.segment_checksums), merger.aggregates.log_offset
     new_segments = [segment for segment in cut.event_segments if segment.last_offset > stored_offset]
+    read_counts: dict[Segment, int] = {}
     has_event_changes = bool(new_segments) or cut.is_changed_by_retraction(published_offset)
     for segments in _split_rounds(new_segments, event_budget):
         merge_segments(segments, stored_offset, stored_offset)
     merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset, rank_version=RANK_VERSION)
     read_old_segments()
     stored = merger.aggregates
+    unreadable_count = sum(segment.row_count - row_count for segment, row_count in read_counts.items())
+    # As in an outage of the archive, only new events justify a graph that lacks most rows.
+    if not new_segments and unreadable_count > max(stored.event_count, read_count := sum(read_counts.values())):
+        raise BuildError("merge", f"the workers cannot read most rows of the log: {unreadable_count=}, {read_count=}")
     # A backdated window can have events that log.retention has deleted.
     if previous and not cut.is_backdated and (event_count := stored.event_count) > cut.row_count:
         # Release 0.5.0 recorded neither the segments that it gave up, nor those that it expired early.
