@@ -111,6 +111,7 @@ class _Maintenance:
         catalog = await self._collector.collect_garbage(listings)
         if self._damage_task is None and (stored := await read_log_status(self._etcd)):  # The previous leader's.
             self._damage.segments = {segment.name: segment for segment in stored.damaged_segments}
+            self._archiver.last_error = stored.archive.error if stored.archive else None
         if self._damage_task is None or self._damage_task.done():
             self._damage_task = self._tasks.create_task(_log_failure(self._find_damage(catalog, list(listings))))
         if catalog.deletion_segments and (self._completion_task is None or self._completion_task.done()):
