@@ -71,3 +71,21 @@ async def test_fault_is_reported_until_it_ends(etcd, etcd_config):
         faults.append(fault)
         await wait_until_async(is_reported, f"{fault=}")
     await cancel_tasks(task)
+
+
+async def test_late_attempt_of_a_grant_does_not_recreate_an_ended_lease(etcd, monkeypatch):
+    def delay_first_grant(url, **options):
+        if url.endswith("lease/grant") and not delayed_requests:
+            delayed_requests.append((url, options))
+            raise ConnectionResetError
+        return post(url, **options)
+
+    delayed_requests, post = [], etcd._session.post
+    monkeypatch.setattr(etcd._session, "post", delay_first_grant)
+    lease_id = await etcd.grant_lease(600)
+    assert await etcd.renew_lease(lease_id)
+    await etcd.revoke_lease(lease_id)
+    ((url, options),) = delayed_requests
+    async with post(url, **options) as response:
+        assert response.ok
+    assert not await etcd.renew_lease(lease_id)

@@ -181,13 +181,11 @@ class EtcdClient(EtcdGateway):
 
     async def grant_lease(self, ttl_seconds: int) -> int:
         """etcd's own IDs are consecutive, so one flipped bit could attach a key to another existing lease."""
-        lease_id = 1 << 62 | secrets.randbits(62)
-        try:
-            await self.call("lease/grant", {"ID": str(lease_id), "TTL": ttl_seconds}, "idempotent_write")
-        except UnavailableError as error:
-            if "lease already exists" not in str(error):  # Otherwise another attempt of this call has granted it.
-                raise
-        return lease_id
+
+        def create_request() -> Message:  # With the same ID, a late attempt could recreate the lease without its keys.
+            return {"ID": str(1 << 62 | secrets.randbits(62)), "TTL": ttl_seconds}
+
+        return int((await self.call("lease/grant", create_request, "idempotent_write"))["ID"])
 
     async def renew_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> bool:
         """Return False if `lease` has expired."""

@@ -30,6 +30,7 @@ Result = TypeVar("Result")
 DEFAULT_TIMEOUT = 5.0
 DAMAGE_REPORT_PATH = "/etcd/damage"  # A POST to a storage node says that its member returned a damaged value.
 
+_Request = Message | Callable[[], Message]  # A function is called for each attempt.
 RequestKind = Literal["read", "idempotent_write", "write", "maintenance"]
 _HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0, "maintenance": 3600.0}
 # A follower drops the writes that it forwarded to a failed leader, so a longer wait rarely succeeds.
@@ -62,7 +63,7 @@ class LeaseExpiredError(UnavailableError):
 @dataclass
 class _Call(Generic[Result]):
     path: str
-    body: bytes
+    body: bytes | Callable[[], Message]
     kind: RequestKind
     decode_response: Callable[[Message], Result]
     first_index: int
@@ -106,19 +107,20 @@ class EtcdGateway:
         await self._session.close()
 
     async def call(
-        self, path: str, request: Message, kind: RequestKind = "read", timeout: float = DEFAULT_TIMEOUT
+        self, path: str, request: _Request, kind: RequestKind = "read", timeout: float = DEFAULT_TIMEOUT
     ) -> Message:
         """Send `request` to the gateway route `/v3/<path>`."""
         return await self._send_request(path, request, kind, timeout, dict)
 
     async def _send_request(
-        self, path: str, request: Message, kind: RequestKind, timeout: float, decode: Callable[[Message], Result]
+        self, path: str, request: _Request, kind: RequestKind, timeout: float, decode: Callable[[Message], Result]
     ) -> Result:
         """If `decode` raises DamagedValueError, the member is reported, and its response counts as lost.
 
         A ForeignClusterError from `decode` ends the call once a majority of the members has caused one.
         """
-        call = _Call(path, msgspec.json.encode(request), kind, decode, self._preferred_index, [0] * len(self._urls))
+        body = request if callable(request) else msgspec.json.encode(request)
+        call = _Call(path, body, kind, decode, self._preferred_index, [0] * len(self._urls))
         attempts = (functools.partial(self._run_attempt, call, number) for number in itertools.count())
         try:
             async with asyncio.timeout(timeout):
@@ -162,7 +164,8 @@ class EtcdGateway:
         raise call.create_error() if call.kind == "write" and call.unresolved_count else PeerError()
 
     async def _post_body(self, index: int, call: _Call[Result]) -> tuple[bool, Message]:
-        async with self._session.post(f"{self._urls[index]}/v3/{call.path}", data=call.body) as response:
+        body = msgspec.json.encode(call.body()) if callable(call.body) else call.body
+        async with self._session.post(f"{self._urls[index]}/v3/{call.path}", data=body) as response:
             return response.ok, msgspec.json.decode(await response.read())
 
     async def _post_read(self, index: int, call: _Call[Result]) -> tuple[bool, Message]:
