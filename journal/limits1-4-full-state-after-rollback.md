@@ -16,3 +16,11 @@ schedule starts a build. Any build would publish those events, and any state wit
 
 **Test.** tests/server/test_full_state_after_rollback.py, of which two cases failed before the controller's change.
 The tester's script passes, and so do those of answers-10 and limits1-1.
+
+## The remainder
+
+The flag can't end within the rollback. The events don't fit in the live state, a graph that holds them is what the operator rolled back, and a response
+without them must have the flag. Only a retraction says which of them are bad.
+
+Later events are dropped too. Reserving half of the limit for them would avoid that, but would drop events and set the flag after rollbacks that now are complete.
+So we did not try it. `test_event_after_a_rollback_is_served_or_causes_a_build` is an expected failure.

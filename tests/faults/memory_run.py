@@ -37,6 +37,7 @@ CONFIG = {
 PAUSED_SERVER, BUSY_SERVER_INDEX = "server-0", 1
 PERIOD_COUNT = 10
 LAST_GRAPH_TIMEOUT = 180
+MAX_RECOVERY_SECONDS = 120  # One refresh_interval until a build starts, and one for that build.
 MAX_GROWTH = 1.05
 READ_REQUEST = b"GET /v1/recommendations?user_id=user-0-0-0&count=1 HTTP/1.1\r\nHost: test\r\n\r\n"
 
@@ -124,6 +125,7 @@ def run_phases(cluster, client, duration):
     wait_until(lambda: any(map(has_dropped_events, endpoints)), "a full live state")
     version = wait_for_offset(endpoints, offset, duration)
     print(f"{version=} has read the peak, {time.monotonic() - peak_end_time:.0f} s after its end")
+    assert time.monotonic() - peak_end_time <= MAX_RECOVERY_SECONDS
     assert not any(map(has_dropped_events, endpoints))
     recovery_time = max(time.monotonic(), peak_end_time + PROTECTED_SECONDS + 2)  # The peak also overflows queues.
     sleep_until(0.9)

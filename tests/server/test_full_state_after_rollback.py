@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from coengage.retrieval.requests import U2I2I
 from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.live_memory import LiveMemoryMonitor
 from tests.controller.test_build_triggers import create_scheduler, list_started_builds
@@ -27,3 +28,14 @@ async def test_only_later_events_end_a_rollback(etcd, cluster, rolled_back_count
     assert server.feed.has_dropped_rows() == is_full
     await LiveMemoryMonitor(create_host(server), etcd, AvailableMemory(), Mock()).check_version(3)
     assert await list_started_builds(scheduler) == [("server request", 0)] * is_built
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="limits1-4: the rolled-back events fill the live memory")
+async def test_event_after_a_rollback_is_served_or_causes_a_build(etcd, cluster):
+    scheduler, server = await create_scheduler(etcd, is_rolled_back=True), await cluster.start_server(1)
+    server.feed._loaded.live_memory = 120_000
+    await server.apply_log([create_chunk(["seed"], 2, SECOND_SHARD_USERS[:1100])], 2)
+    await server.apply_log([create_chunk(["seed"], 3, SECOND_SHARD_USERS[1100:1101])], 3)
+    await LiveMemoryMonitor(create_host(server), etcd, AvailableMemory(), Mock()).check_version(3)
+    item_ids = server.recommend(SECOND_SHARD_USERS[1100], sources=U2I2I)["items"]
+    assert item_ids or await list_started_builds(scheduler)
