@@ -2,7 +2,7 @@
 
 **Found by** a model-run review of [limits1-2](limits1-2-replaced-attribute-values.md).
 
-**Symptom.** SYMPTOM
+**Symptom.** A server limited to 700 MiB was killed after 700,000 hides of unknown 256-byte IDs.
 
 **Cause.** Each hide of an unknown ID added that ID, whatever the check of the memory said. A replay also read all hides as one table, before any check.
 

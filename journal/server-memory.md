@@ -60,8 +60,17 @@ Later runs had the first run's sizes, under a load of 20 to 150. Each adds the n
 | An experiment: a collection after each refusal | 13 of 23 | **Failed.** The flag ended after 65 s. One server was killed in its second attempt at the next graph, and its replica dropped events |
 
 [memory2-1](memory2-1-refused-image-stays-mapped.md) and [memory2-2](memory2-2-repeated-rebuilds.md) were fixed after these runs.
-**The kill is open.** A load's margin of 128 MiB must cover whatever happens between two checks: the request processes' buffers, the peers'
-frames, and the next decoded part. We did not measure which of them took it.
+The next runs showed [the causes of the kills](weakened-1-second-version-exceeds-memory.md). The two short ones had the peak after 20 s, and no pause.
+
+| Code | Kernel cache | Minutes | Result |
+| --- | --- | --- | --- |
+| 907a393 | Cold | 9 | **Failed.** Three servers were killed. The peak was published after 206 s |
+| 907a393 | Warm | 8 | No kill, 43 s, and 0 of 729 later probes degraded. **The last six graphs were refused** |
+| 907a393 | Warm | 30 | No kill, with at most 1,446 MiB. **The flag lasted 1,059 s.** The command still exited with 0, so it now requires a recovery within 120 s, and a graph of the last tenth |
+| The first five fixes | Cold | 4 of 30 | **Stopped** before the peak, to add the other two |
+| All seven fixes | Cold | 30 | **Failed:** all 13 graphs after the peak's were refused. No kill, with at most 1,402 MiB. The flag ended after 61 s, with the second build, and no server logged it again |
+
+We chose the limit of 120 s after the last run. It allows for one refused build.
 
 ## The floor
 
