@@ -12,8 +12,8 @@ And a build weighs a new account by its partition's established length, but the 
 **Fix.** A build rounds each pair's four decayed counts to 8-bit levels, and sums the rounded values. Format version 6 of the serving files lists
 those levels in the history's appendix wherever they differ from the entry's level. A removal carries them and subtracts them.
 
-A graph of 0.5.0 lacks the levels, so its removals remain estimates. Once the removals of pairs with several events have together halved a count above 1
-of an item that keeps other users, responses get `pool_degraded` and the servers request a build. Smaller errors on such a graph have no flag.
+A graph of 0.5.0 lacks the levels, so its removals remain estimates. At first, they set `pool_degraded` once the removals of pairs with several events had halved a count.
+[removal4-1](removal4-1-inexact-counts-without-flag.md) replaced that rule.
 
 Rejected: subtracting only the newest event would leave a deleted user's recent repeats in the counts. Flagging every repeated pair of an old graph would degrade
 the cluster at nearly every deletion. Storing levels without rounding the build's terms would keep the 2%.

@@ -17,3 +17,4 @@ That was not implemented.
 went from 0.35 to 0.49 CPU-s, in one run each on a busy machine.
 
 **Test.** `test_deletion_keeps_the_item_queue_entry_of_an_equal_owner` in tests/retrieval/test_owner_collisions.py. Its second case is the expected failure.
+The ring's is in tests/retrieval/test_evicted_entries.py.

@@ -38,7 +38,7 @@ wait in the backlog, because the removal would take them too. Beyond 256 steps, 
 
 - On a graph of 0.5.0, the share of a deleted user in the version's counts is [an estimate](core2-4-deleted-repeat-users-end-trends.md) until the next build.
 - Where counts are sampled, or items share counters, the counts after a removal are estimates too. Which items are served is exact.
-- A subtraction leaves up to 0.01% of a count, while the item has other live users.
+- Subtractions leave rounding errors while the item has other users. [Large ones](removal4-2-bulk-deletion-rounding-errors.md) set the flag.
 - A removal costs time in proportion to the user's events.
 
 ## Test

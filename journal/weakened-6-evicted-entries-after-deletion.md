@@ -18,6 +18,7 @@ newest 524,288 added entries, and a removal replays each queue in which its user
 and fills its item queues from a later window. A rebuild can't help, because the sender has only the sample too. A flag or a new graph would be
 permanent where 16M events take under a minute. Rebuilding after each inexact removal was rejected, because nearly every deletion of an active user would degrade all servers.
 `test_server_that_loads_late_has_the_same_trending_list` in tests/server/test_user_removal.py is the expected failure.
+That of the ring of evicted entries is in tests/retrieval/test_evicted_entries.py.
 
 **Cost.** 14 MiB per version, a store per collision and per pool entry, and up to four passes over the rings for each frame with removals.
 

@@ -51,16 +51,3 @@ def test_scores_equal_those_of_a_graph_without_the_deleted_users(seed):
         age_ms, event_type = 1000 * int(2 ** generator.uniform(0, 23)), generator.choice(["click", "like", "purchase"])
         events += create_events([f"deleted-{int(generator.expovariate(0.05))}"], item_ids, age_ms, event_type)
     check_deletion(events)
-
-
-def test_graph_without_count_levels_is_degraded_if_estimates_halve_a_count(monkeypatch):
-    monkeypatch.setattr(  # The rows of format version 4.
-        "coengage.index.encoders.encode_histories", lambda entries, *_: histories.encode_histories(entries)
-    )
-    single_users, repeat_users = list_ids("single", 100), list_ids("repeat", 5)
-    events = create_events(single_users, ["trend", "item-0"], 0, "purchase") + create_daily_events(repeat_users, 100)
-    events += create_daily_events(["ordinary"], 3) + create_events(["ordinary"], ["private"] * 20)
-    recommender = fit_events(events + OTHER_EVENTS)
-    for user_ids, is_degraded in ([*single_users, "ordinary"], False), (repeat_users, True):
-        recommender.delete_users(user_ids)
-        assert recommender.recommend("visitor").pool_degraded is is_degraded

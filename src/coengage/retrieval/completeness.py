@@ -18,7 +18,8 @@ from coengage.retrieval.requests import Request
 def lacks_records(live: LiveState, conditions: Conditions) -> bool:
     status = live.status
     lacks_events = status.has_dropped_events or status.has_unknown_types or status.is_rebuilding
-    return lacks_events or status.has_inexact_removal or names_incomplete_attribute(conditions)
+    is_inexact = status.has_inexact_removal or status.inexact_item_count != 0
+    return lacks_events or is_inexact or names_incomplete_attribute(conditions)
 
 
 @compile_entry

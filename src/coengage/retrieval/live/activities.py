@@ -6,8 +6,8 @@ from coengage.index.histories import EQUAL_LEVELS
 from coengage.index.strengths import LEVELS_PER_OCTAVE
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32
+from coengage.retrieval.live.count_errors import CountErrors, record_errors, update_inexact_key
 from coengage.retrieval.live.counters import (
-    LOG_UNIT,
     count_engagement,
     prefetch_counter,
     refill_leaders,
@@ -53,7 +53,7 @@ SAMPLED = 8  # Stands for SAMPLING_STEP engagements.
 ONLY_OF_SHARD = 16  # The shard has no other counted live engagement with the item.
 TRUNCATED = 32  # A removal from truncated histories: the user's own without a key, or else those behind the degree.
 INFERRED_CLUSTER = 64  # The engagement has set the user's cluster, or the removal is from such a cluster.
-ESTIMATED = 128  # The removed pair has several events, and its history has no CountLevels.
+ESTIMATED = 128  # The history has no CountLevels. `acknowledged_at` is the level of a bound on the error.
 KEYS_PER_ACTIVITY = 3  # The item's key, then those of the user's two previous items or NO_INDEX.
 # In the pool, an item that the version knows weighs a sixteenth, because the other sources already cover it.
 KNOWN_LEVEL_DIVISOR = 4
@@ -61,7 +61,6 @@ _SAMPLING_BITS = 4
 SAMPLING_STEP = 1 << _SAMPLING_BITS
 _GROUP_LENGTH = MAX_STAGED_COUNT // ROLE_COUNT  # Activities whose cache misses overlap.
 _ALL_USERS = 0xFFFFFFFF
-_MAX_ESTIMATED_DECREASE = LOG_UNIT  # Half of a count.
 
 
 class Activity(Struct):
@@ -83,7 +82,7 @@ class ItemReferences(Struct):
     deleted_counts: Array[UInt32]  # By index: the item's deleted users in the version, or _ALL_USERS.
     shard_counts: Array[UInt16]  # By key: the shards that have a counted live engagement with the item.
     removal_owners: Array[UInt32]  # By key: the owner of the latest deleted user who engaged with the item.
-    estimated_decreases: Array[int]  # By index: what ESTIMATED removals have taken from the item's stored counts.
+    count_errors: CountErrors
 
 
 @compile_inline
@@ -113,21 +112,22 @@ def _apply_removal(live: LiveState, references: ItemReferences, activity: Activi
     remove_from_queue(live.item_queues, get_queue_id(live.items, key), activity.owner, references.removal_owners)
     user_count, dither = activity.flags & FIRST_OF_PAIR, _get_dither(live, activity, key)
     time = time if is_live else activity.event_time
-    levels = EQUAL_LEVELS * activity.count_level if is_live else activity.acknowledged_at
-    decrease = remove_engagement(live.counters, key, time, levels, user_count, is_live, dither)
+    is_estimated = activity.flags & ESTIMATED != 0
+    levels = EQUAL_LEVELS * activity.count_level if is_live or is_estimated else activity.acknowledged_at
+    errors, error_level = references.count_errors, activity.acknowledged_at if is_estimated else 0
+    record_errors(errors, live.counters, key, time, error_level, is_live)
+    remove_engagement(live.counters, key, time, levels, user_count, is_live, dither)
     deleted_counts, shard_counts = references.deleted_counts, references.shard_counts
     if activity.flags & ONLY_OF_SHARD and shard_counts[key] != 0:
         shard_counts[key] -= 1
     if not is_live:
         deleted_counts[key] = _ALL_USERS if deleted_counts[key] + 1 >= activity.cluster else deleted_counts[key] + 1
         live.status.has_inexact_removal |= is_truncated and deleted_counts[key] == _ALL_USERS
-        if activity.flags & ESTIMATED and deleted_counts[key] != _ALL_USERS:
-            references.estimated_decreases[key] += decrease
-            live.status.has_inexact_removal |= references.estimated_decreases[key] > _MAX_ESTIMATED_DECREASE
     if shard_counts[key] == 0:
         remove_live_part(live.counters, key)
         if key < len(deleted_counts) and deleted_counts[key] == _ALL_USERS:
             set_blocking_bit(live.items, live.items.orphaned, key, True)
+    live.status.inexact_item_count += update_inexact_key(errors, live.counters, key, shard_counts[key] != 0)
     update_leader(live.counters, key)
 
 

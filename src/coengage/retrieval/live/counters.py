@@ -234,30 +234,26 @@ def _subtract_count(log_count: int, subtrahend: int, dither: int) -> int:
 
 
 @compile_inline
-def _get_version_log_counts(counters: Counters, counter: ItemCounter) -> Array[Int32]:
+def get_version_log_counts(counters: Counters, counter: ItemCounter) -> Array[Int32]:
     return as_int32(counters.version_parts[counter.version_row :])[_FIRST_LOG_COUNT:]
 
 
 @compile_helper
 def remove_engagement(
     counters: Counters, key: int, time: int, levels: int, user_count: int, is_live: bool, dither: int
-) -> int:
-    """Subtract a byte of `levels` per half-life from the live part of a counter, or from the version's, never both.
-
-    Return the largest decrease of a stored count. A decrease below a count of 1 is ignored.
-    """
+) -> None:
+    """Subtract a byte of `levels` per half-life from the live part of a counter, or from the version's, never both."""
     counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
     version_part, version_counts = (
         counters.version_parts[counter.version_row],
-        _get_version_log_counts(counters, counter),
+        get_version_log_counts(counters, counter),
     )
     if counter.key != key or not (is_live or version_part.user_count):
-        return 0
+        return
     version_part.user_count -= not is_live
     counter.user_count = max(counter.user_count - user_count, version_part.user_count, 1)
-    decrease = 0
     for scale in range(SCALE_COUNT):
-        level, previous_count = (levels >> 8 * scale) & 0xFF, log_counts[scale]
+        level = (levels >> 8 * scale) & 0xFF
         subtrahend = encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
         if not is_live and version_part.user_count == 0:
             subtrahend, version_counts[scale] = version_counts[scale], 0
@@ -265,9 +261,6 @@ def remove_engagement(
             subtrahend = min(subtrahend, version_counts[scale])
             version_counts[scale] = _subtract_count(version_counts[scale], subtrahend, dither)
         log_counts[scale] = max(_subtract_count(log_counts[scale], subtrahend, dither), version_counts[scale])
-        unit_count = encode_count(counters, scale, counters.clock.now_ms // 1000, 0.0)
-        decrease = max(decrease, previous_count - max(log_counts[scale], unit_count))
-    return decrease
 
 
 @compile_helper
@@ -277,7 +270,7 @@ def remove_live_part(counters: Counters, key: int) -> None:
     if counter.key == key:
         version_part = counters.version_parts[counter.version_row]
         counter.user_count, counter.first_time = version_part.user_count, version_part.first_time
-        store_quarter(get_log_counts(counters, key), 0, load_quarter(_get_version_log_counts(counters, counter), 0))
+        store_quarter(get_log_counts(counters, key), 0, load_quarter(get_version_log_counts(counters, counter), 0))
 
 
 @compile_entry

@@ -52,11 +52,12 @@ _MIN_BYTES_PER_NEW_ITEM = 16
 
 
 class LiveStatus(Struct):
+    inexact_item_count: int  # The number of `CountErrors.inexact_keys`.
     # Or upserts, for lack of memory on this server, or on one whose activities it applies.
     has_dropped_events: bool
     refuses_new_items: bool  # Activities may not add item keys, because memory is short.
     has_deleted_users: bool
-    has_inexact_removal: bool  # A deletion needs entries or counts that a graph of an earlier release lacks.
+    has_inexact_removal: bool  # A deletion needs history entries that a graph of an earlier release lacks.
     has_unknown_types: bool  # The build, this server, or one whose activities it applies has skipped an unknown type.
     is_rebuilding: bool  # The activities of all shards are being applied again.
 

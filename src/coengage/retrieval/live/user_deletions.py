@@ -15,7 +15,7 @@ from coengage.index.histories import (
     has_count_levels,
     view_history_header,
 )
-from coengage.index.strengths import STRENGTHS, quantize_strength
+from coengage.index.strengths import LEVELS_PER_OCTAVE, STRENGTHS, quantize_strength
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, UInt32
 from coengage.retrieval.live.activities import (
@@ -39,6 +39,8 @@ from coengage.retrieval.live.user_updates import UserWriter, add_activity, get_h
 from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
 
 _POOL_REMOVAL_COUNT = 2  # Per user, at most.
+_MIN_CRAWLER_LENGTH = 4500  # In release 0.5.0, a user with fewer items is a bot only by repeated events.
+_ROUNDING_LEVELS = 5 * LEVELS_PER_OCTAVE  # A level is within 2**-5 of its strength.
 
 
 @compile_helper
@@ -58,9 +60,22 @@ def _add_pool_removal(writer: UserWriter, profile: Profile, cluster: int, flags:
 
 
 @compile_helper
+def _has_only_rounding_errors(writer: UserWriter, history: Bytes) -> bool:
+    """Return whether a history of format version 4 has one event per item, and can't be a bot's."""
+    length = view_history_header(history, 0).length
+    for row in range(length):
+        detail = get_detail(history, row)
+        if detail & LEVEL_MASK != writer.single_levels[(detail >> TYPES_SHIFT) & 0xFF]:
+            return False
+    return length < _MIN_CRAWLER_LENGTH
+
+
+@compile_helper
 def _add_stored_removals(writer: UserWriter, profile: Profile, appendix: Array[UInt32]) -> None:
     history, older_entries, count_entries = profile.history, get_older_entries(appendix), get_count_entries(appendix)
-    header = view_history_header(history, 0)
+    header, is_version_4 = view_history_header(history, 0), len(appendix) == 0
+    weight = 1.0 if is_version_4 else get_earned_factor(history, writer.established_degree) ** 2
+    error_distance = _ROUNDING_LEVELS if is_version_4 and _has_only_rounding_errors(writer, history) else 0
     for row in range(header.length + len(older_entries) // 2):
         if row < header.length:
             key, detail = get_history_items(history)[row], get_detail(history, row)
@@ -69,11 +84,12 @@ def _add_stored_removals(writer: UserWriter, profile: Profile, appendix: Array[U
         activity, level = add_activity(writer, profile, key, REMOVAL | IN_VERSION | FIRST_OF_PAIR), detail & LEVEL_MASK
         if header.bot_marker == BOT_MARKER:
             level = 1  # Negligible. With level 0, the checksum would omit the removal.
-        elif not has_count_levels(appendix):
-            activity.flags |= ESTIMATED if level > writer.single_levels[(detail >> TYPES_SHIFT) & 0xFF] else 0
-            level = quantize_strength(STRENGTHS[level] * get_earned_factor(history, writer.established_degree) ** 2)
-        activity.event_time, activity.count_level = get_entry_time(history, detail), level
         activity.acknowledged_at = EQUAL_LEVELS * level
+        if not has_count_levels(appendix):
+            activity.flags |= ESTIMATED
+            activity.acknowledged_at = max(level - error_distance, 1)
+            level = quantize_strength(STRENGTHS[level] * weight)
+        activity.event_time, activity.count_level = get_entry_time(history, detail), level
         if len(count_entries) != 0 and count_entries[0] == row:
             activity.acknowledged_at, count_entries = count_entries[1], count_entries[2:]
 

@@ -32,6 +32,7 @@ from coengage.retrieval.live.activities import (
 )
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
 from coengage.retrieval.live.activity_order import take_ordered_blocks
+from coengage.retrieval.live.count_errors import create_count_errors
 from coengage.retrieval.live.counters import load_item_counts, refill_leaders, update_leader
 from coengage.retrieval.live.id_map import get_node_size
 from coengage.retrieval.live.item_queues import RemovedOwner
@@ -228,7 +229,7 @@ class LiveWriter:
         live = self._live
         counters, queues = live.counters, live.item_queues
         clear_pool(live.pool)
-        live.pool_history.entry_count = 0
+        live.pool_history.entry_count = live.status.inexact_item_count = 0
         self._backlog.steps.clear()
         counters.items.values[: live.items.known_count + live.items.totals.new_count].view(np.int64).fill(0)
         for array in (counters.leaders, counters.floors, queues.words, queues.stamps):
@@ -252,7 +253,7 @@ class LiveWriter:
             deleted_counts=allocate_array(UInt32, items.known_count),
             shard_counts=allocate_array(UInt16, items.known_count + len(items.new_positions)),
             removal_owners=allocate_array(UInt32, items.known_count + len(items.new_positions)),
-            estimated_decreases=allocate_array(int, items.known_count),
+            count_errors=create_count_errors(self._live.counters, items.known_count + len(items.new_positions)),
         )
 
     def _load_item_counts(self) -> None:

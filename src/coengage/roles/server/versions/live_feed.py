@@ -104,7 +104,8 @@ class LiveFeed:
         return self._loaded.local_shard.live.status.has_dropped_events
 
     def has_inexact_removal(self) -> bool:
-        return self._is_obsolete or self._loaded.local_shard.live.status.has_inexact_removal
+        status = self._loaded.local_shard.live.status
+        return self._is_obsolete or status.has_inexact_removal or status.inexact_item_count != 0
 
     def list_degradations(self) -> Iterator[str]:
         """Yield each cause for which some responses now have `pool_degraded`."""
@@ -123,6 +124,8 @@ class LiveFeed:
             yield "the log has events of a type that events.weights lacks on some server, or lacked in this build"
         if live.status.has_inexact_removal:
             yield "a deletion needs a new graph, because this one has the incomplete histories of an earlier release"
+        if item_count := live.status.inexact_item_count:
+            yield f"a deletion needs a new graph, because it left inexact trending counts: {item_count=}"
         if self.has_dropped_rows():
             cause = self.account.get_drop_cause() or "another shard's activities did not fit in a server's memory"
             yield f"events or upserts were dropped, because {cause}"

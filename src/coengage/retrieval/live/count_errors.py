@@ -1,0 +1,90 @@
+"""Bounds on the errors that removals leave in the counters. See journal/removal4-1-inexact-counts-without-flag.md."""
+
+import math
+
+from coengage.index.strengths import LEVELS_PER_OCTAVE, UNIT_LEVEL
+from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.memory import allocate_array
+from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8
+from coengage.retrieval.live.counters import (
+    LOG_UNIT,
+    SCALE_COUNT,
+    Counters,
+    encode_count,
+    get_counter,
+    get_log_counts,
+    get_version_log_counts,
+)
+from coengage.retrieval.live.items import is_bit_set, set_bit
+
+# Shares of a count. Times are rounded to seconds, and the random errors of n sums grow with the square root of n.
+_TIME_ERROR, _SUM_ERROR = 1e-3, 4e-5
+_LOG_TOLERANCE = -2 * LOG_UNIT  # A quarter of a count.
+_MIN_TOLERANCE_OCTAVES = -1.0  # Less than one click.
+
+
+class CountErrors(Struct):
+    """The arrays have a bound per half-life, which is stored like a count."""
+
+    version_errors: Array[Int32]  # By `ItemCounter.version_row`.
+    total_errors: Array[Int32]  # By key: the rounding errors of a counter that has a live part.
+    inexact_keys: Bytes  # A bitmap of the items with a bound above the tolerance.
+
+
+def create_count_errors(counters: Counters, key_count: int) -> CountErrors:
+    return CountErrors(
+        version_errors=allocate_array(Int32, SCALE_COUNT * len(counters.version_parts)),
+        total_errors=allocate_array(Int32, SCALE_COUNT * key_count),
+        inexact_keys=allocate_array(UInt8, key_count // 8 + 4),
+    )
+
+
+@compile_inline
+def _get_min_tolerance(counters: Counters, scale: int) -> int:
+    return encode_count(counters, scale, counters.clock.now_ms // 1000, _MIN_TOLERANCE_OCTAVES)
+
+
+@compile_inline
+def _add_errors(left: int, right: int) -> int:
+    return max(left, right) + math.ceil(LOG_UNIT * math.log2(1 + 2.0 ** (-abs(left - right) / LOG_UNIT)))
+
+
+@compile_helper
+def record_errors(
+    errors: CountErrors, counters: Counters, key: int, time: int, error_level: int, is_live: bool
+) -> None:
+    """Call this before `remove_engagement`. `error_level` bounds the error of the subtrahend, and is 0 if exact."""
+    counter = get_counter(counters, key)
+    if counter.key != key:
+        return
+    log_share = int(LOG_UNIT * math.log2(_TIME_ERROR + _SUM_ERROR * math.sqrt(counter.user_count)))
+    for scale in range(SCALE_COUNT):
+        index, error = SCALE_COUNT * key + scale, get_log_counts(counters, key)[scale] + log_share
+        if error > _get_min_tolerance(counters, scale):  # Most items' pages stay unallocated.
+            errors.total_errors[index] = max(errors.total_errors[index], error)
+        if not is_live:
+            index, count = SCALE_COUNT * counter.version_row + scale, get_version_log_counts(counters, counter)[scale]
+            error = max(errors.version_errors[index], count + log_share)
+            if error_level != 0:
+                addend = encode_count(counters, scale, time, (error_level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
+                error = _add_errors(error, min(addend, count))
+            errors.version_errors[index] = error
+
+
+@compile_helper
+def update_inexact_key(errors: CountErrors, counters: Counters, key: int, has_live_part: bool) -> int:
+    """Call this after a removal. Return the change in the number of `inexact_keys`. A part without users is exact."""
+    counter, is_inexact, was_inexact = get_counter(counters, key), False, is_bit_set(errors.inexact_keys, key)
+    if counter.key != key:
+        return 0
+    for scale in range(SCALE_COUNT):
+        error = errors.total_errors[SCALE_COUNT * key + scale]
+        if error != 0 and not has_live_part:
+            errors.total_errors[SCALE_COUNT * key + scale] = error = 0
+        if counters.version_parts[counter.version_row].user_count != 0:
+            error = max(error, errors.version_errors[SCALE_COUNT * counter.version_row + scale])
+        if error > get_log_counts(counters, key)[scale] + _LOG_TOLERANCE:
+            is_inexact |= error > _get_min_tolerance(counters, scale)
+    if is_inexact != was_inexact:
+        set_bit(errors.inexact_keys, key, is_inexact)
+    return int(is_inexact) - int(was_inexact)
