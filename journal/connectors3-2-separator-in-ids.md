@@ -8,7 +8,7 @@ and `[2,3]` gave the item `3]`.
 **Cause.** The first separator that gave the named number of columns won. The check of inputs3-1 covers only pipes.
 
 **Fix.** The file is refused if most lines have, unquoted in an ID, a more likely separator that gives enough columns. Pipes and `::` rank
-last, so `sso|acme|ana,tent` keeps its meaning, and `1|2|4,5` with two names is still split at its comma.
+last, so `sso|acme|ana,tent` keeps its meaning. For `1|2|4,5`, see [inputs4-3](inputs4-3-comma-in-pipe-separated-value.md).
 
 **Cost.** Such a file needs `--separator`, also if its IDs do contain semicolons.
 

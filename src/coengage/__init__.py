@@ -32,6 +32,8 @@ __all__ = [
     "Recommender",
     "UnavailableError",
 ]
+if not importlib.util.find_spec("coengage.recommender"):  # coengage-client lacks it.
+    __all__.remove("Recommender")
 
 # Imported on first use, so that a client application loads neither numba nor Dask.
 _MODULE_NAMES = {"AsyncClient": "client.async_client", "Client": "client.blocking_client", "Recommender": "recommender"}

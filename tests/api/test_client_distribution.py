@@ -29,7 +29,7 @@ PROJECT = tomllib.loads((PROJECT_DIRECTORY / "pyproject.toml").read_text())
 EVENT = {"user_id": "ana", "item_id": "tent"}
 APPLICATION = """
 import importlib.util, sys
-from coengage import Client, InvalidEventError
+from coengage import *
 
 assert not importlib.util.find_spec("numpy")
 with Client(sys.argv[1], timeout=60) as client:

@@ -115,3 +115,52 @@ def test_decode_attempts_for_a_truncated_object_do_not_grow_with_its_braces(tmp_
     with mock.patch.object(json_files, "_DECODER", wraps=json.JSONDecoder()) as decoder:
         assert read_pairs(path, skip_invalid_rows=True) == [("1", "2")]
     assert 0 < decoder.raw_decode.call_count < 10
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        *["1|2|4,5", "1::2::4,5", "1|a,b", "ana|tent|4,5", "ana|Tent, green", "ana|A &amp; B", "ana|[2,3]"],
+        pytest.param(
+            "ana|red,green", marks=pytest.mark.xfail(strict=True, reason="inputs4-8: it has the form of auth0|ana,tent")
+        ),
+    ],
+)
+def test_line_with_pipes_is_not_split_inside_a_value(tmp_path, line):
+    with pytest.raises(InvalidInputError, match="may separate the columns"):
+        read_pairs(write_file(tmp_path / "a.csv", f"{line}\n"), columns=["user_id", "item_id"])
+
+
+@pytest.mark.parametrize("pair", [("auth0|4", "5"), ("auth0|ana", "tent"), ("1", "v1|2|0"), ("user::1", "2")])
+def test_ids_with_a_namespace_need_no_separator_option(tmp_path, pair):
+    assert read_pairs(write_file(tmp_path / "a.csv", ",".join(pair)), columns=["user_id", "item_id"]) == [pair]
+
+
+@pytest.mark.parametrize("cell", ["[Tent [XL [2]], Stove]", "[[[[a]]], b]", "[Tent,\n Stove]"])
+def test_nested_or_multiline_list_is_refused_as_an_item_id(tmp_path, cell):
+    with pytest.raises(InvalidInputError, match=r"line 3.*may be a list"):
+        read_file_ids(tmp_path / "a.csv", f'item_id\n"[New [2]] Tent, green [XL]"\n"{cell}"\n')
+
+
+@pytest.mark.parametrize("first_cell", ["tent", "('a', 'b')"])
+@pytest.mark.parametrize("cell", ["('a', None)", "(nan, 1.0)", "(np.int64(1),)", "('a','b')", "['a', None]"])
+def test_unparsable_python_collection_is_refused_as_an_item_id(tmp_path, first_cell, cell):
+    path = write_file(tmp_path / "a.csv", f'user_id,item_id\n1,"{first_cell}"\n1,"{cell}"\n')
+    with pytest.raises(InvalidInputError, match=r"line 3.*a list"):
+        read_pairs(path)
+    assert read_pairs(path, id_format="text") == [("1", first_cell), ("1", cell)]
+    with pytest.raises(InvalidInputError, match="may be a list"):
+        read_file_ids(path, f'item_id\n"{cell}"\n')
+
+
+@pytest.mark.parametrize("separator", [",", "\t", "::"])
+def test_id_format_text_keeps_whitespace_inside_quotes(tmp_path, separator):
+    text = 'note,"user_id ",item_id\n"a,\nb", 1 ," tent "\n,"2 ", stove\n,3, "lamp " \n," "," "\n'
+    path = write_file(tmp_path / "a.csv", text.replace(",", separator) * 2)
+    assert read_pairs(path) == [("1", "tent"), ("2", "stove"), ("3", "lamp")] * 2
+    assert read_pairs(path, id_format="text") == [("1", " tent "), ("2 ", "stove"), ("3", "lamp ")] * 2
+
+
+def test_empty_last_cell_counts_for_a_more_likely_separator(tmp_path):
+    with pytest.raises(InvalidInputError, match="may separate the columns"):
+        read_pairs(write_file(tmp_path / "a.csv", "1\ta,b,c\t\n"), columns=["user_id", "item_id", "-"])

@@ -3,6 +3,7 @@
 import ast
 import contextlib
 import decimal
+import itertools
 import json
 import re
 import warnings
@@ -23,10 +24,13 @@ _ROUNDED = r"^-?(\d(([.,]\d*)?[eE]\+|\.\d+[eE])\d\d?|\d{16,}\.0)$"  # Hexadecima
 _TEXT_FORMULA = r'^="([^"]*)"$'  # Exports write ="007", so that a spreadsheet keeps the zeros.
 _ELEMENT = rf"(?:{QUOTED_TEXT}|-?(?:0|[1-9]\d*))"
 _LIST = rf"^(\[({_ELEMENT}(, ?{_ELEMENT})*)?\]|\({_ELEMENT}(,|(, {_ELEMENT})+)\)|\(\))$"
-_UNQUOTED_LIST = rf'^\[([^\]]|\[[^\]]*\])*,.*\]$|^\{{([^"].*|{QUOTED_TEXT}),.*\}}$'
+_BRACED_LIST = rf'^\{{([^"].*|{QUOTED_TEXT}),.*\}}$'
 _NUMPY_NUMBER = r"(-?\d+\.?|nan|\.\.\.)"
 # An array of NumPy, any list whose first element is quoted, or a set of one text.
 _PRINTED_LIST = rf"^\[(\s*{_NUMPY_NUMBER}(\s+{_NUMPY_NUMBER})+|{QUOTED_TEXT}[\s,][\s\S]*)\]$|^\{{{QUOTED_TEXT}\}}$"
+_TUPLE_ELEMENT = rf"({_ELEMENT}|-?\d+\.0|None|nan|<NA>|(np\.\w+|Decimal|UUID)\(({QUOTED_TEXT}|[-.\w]+)\))"
+_PRINTED_TUPLE = rf"^\(({_TUPLE_ELEMENT}(,|(, {_TUPLE_ELEMENT})+)|{QUOTED_TEXT}(,{_TUPLE_ELEMENT})+)\)$"
+_PYTHON_COLLECTION = f"{_LIST}|{_PRINTED_LIST}|{_PRINTED_TUPLE}"
 _LIST_OR_NAME = r"^(\[-?\d*\]|\(\))$"
 _BRACKETED = r"(?s)^(\[.*\]|\{[^:]*\}|\(\))$"
 _GUID = r"^\{[0-9A-Fa-f]{8}-[-0-9A-Fa-f]{27}\}$"
@@ -89,9 +93,15 @@ def parse_list(cell: bytes | None, row: int) -> Any:
     if re.match(_LIST, text := cell.decode(errors="surrogateescape")):
         with contextlib.suppress(ValueError):
             return [part if part[-1].isdigit() else parse_quoted_text(part) for part in re.findall(_ELEMENT, text)]
-    elif not any(re.match(pattern, text) for pattern in (_BRACKETED, _FLOAT, _ROUNDED)):
+    elif not any(re.match(pattern, text) for pattern in (_BRACKETED, _PRINTED_TUPLE, _FLOAT, _ROUNDED)):
         return text
     raise InvalidEventError(row, "item_id", f"{text!r:.100} is not a list of JSON or Python; {_LIST_ADVICE}")
+
+
+def _has_comma_in_first_brackets(cell: bytes) -> bool:
+    """True for `[Tent [XL], Stove]`, and false for `[New] Tent, green [XL]`."""
+    brackets = re.findall(rb"[\[\]]", cell.partition(b",")[0])
+    return all(itertools.accumulate(1 if bracket == b"[" else -1 for bracket in brackets))
 
 
 class CellIdConverter:
@@ -116,8 +126,10 @@ class CellIdConverter:
     def reject_lists(self, ids: pa.Array) -> None:
         """Raise if a cell that must be one ID is a list of JSON, Python, NumPy or PostgreSQL."""
         if self._is_inferred and has_any_byte(ids, b"[{("):
-            pattern = f"{_LIST}|{_UNQUOTED_LIST}|{_PRINTED_LIST}"
-            reject_matches(ids, pattern, self._field, f"may be a list; {_LIST_ADVICE}")
+            candidates = ids.filter(pc.match_substring_regex(ids, r"(?s)^\[.*,.*\]$")).to_pylist()
+            is_list = pc.is_in(ids, pa.array(filter(_has_comma_in_first_brackets, candidates), ids.type))
+            is_list = pc.or_(is_list, pc.match_substring_regex(ids, f"{_PYTHON_COLLECTION}|{_BRACED_LIST}"))
+            reject_cells(ids, is_list, self._field, f"may be a list; {_LIST_ADVICE}")
 
     def _detect_lists(self, ids: pa.Array) -> None:
         is_list = pc.match_substring_regex(ids, _LIST)
@@ -129,7 +141,7 @@ class CellIdConverter:
             is_plain = pc.invert(pc.match_substring_regex(ids, _BRACKETED))
             reject_cells(ids, is_plain, self._field, f"follows cells that were read as lists; {_LIST_ADVICE}")
         else:
-            reject_cells(ids, is_list, self._field, f"may be a list among single IDs; {_LIST_ADVICE}")
+            reject_matches(ids, _PYTHON_COLLECTION, self._field, f"may be a list among single IDs; {_LIST_ADVICE}")
 
     def convert_numbers(self, ids: pa.Array) -> pa.Array:
         """Turn `12.0` into `12` if the column holds floats, as pandas writes integers beside a missing value."""

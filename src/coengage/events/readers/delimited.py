@@ -99,7 +99,7 @@ class DelimitedReader:
             data, end = self._dialect.convert_block(block, is_final=is_final)
             block, remainder = block[:end], block[end:]
             if block:
-                chunk, row_count = self._parse_block(data, first_row)
+                chunk, row_count = self._parse_block(block, data, first_row)
                 chunk.locate_row = functools.partial(self._locate_row, block, first_line, first_row)
                 line_count = count_lines(block) if '"' in block or "\\" in block else row_count
                 if not self._quoting and line_count + (block[-1] not in "\r\n") > row_count:
@@ -121,7 +121,7 @@ class DelimitedReader:
         if not is_standard and dialect.is_well_formed(data, is_final=is_final):
             self._dialect, self._quoting = dialect, dialect.quoting
 
-    def _parse_block(self, data: bytes, first_row: int) -> tuple[Chunk, int]:
+    def _parse_block(self, block: str, data: bytes, first_row: int) -> tuple[Chunk, int]:
         """Return the block's rows, and their count including malformed ones."""
         ragged_rows = []
 
@@ -157,7 +157,7 @@ class DelimitedReader:
                 records[row.number - 1] = "\r\n"
             table = parse_rows(encode_text("".join(records)), None)
         columns = {
-            field: self._trim_cells(self._selector.get_column(table, name), field)
+            field: self._trim_cells(self._selector.get_column(table, name), field, block)
             for field, name in self._header.columns.items()
         }
         advice = f"check its separators and quotes, or set {_QUOTING_OPTION}"
@@ -169,13 +169,27 @@ class DelimitedReader:
         rows = np.arange(first_row, first_row + len(table))
         return Chunk(columns, rows, malformed_rows=malformed_rows, has_untyped_cells=True), len(table)
 
-    def _trim_cells(self, cells: pa.Array, field: str) -> pa.Array:
+    def _trim_unquoted_cells(self, cells: pa.Array, field: str, block: str) -> pa.Array:
+        """Keep the whitespace inside quotes, unless the cell has nothing else."""
+        trimmed = pc.ascii_trim_whitespace(cells)
+        is_kept = pc.and_(pc.not_equal(cells, trimmed), pc.not_equal(trimmed, "")).fill_null(False)
+        if not pc.any(is_kept).as_py():
+            return trimmed
+        column_index = self._header.names.index(self._cell_names[field])
+        records = self._dialect.split_records(block)
+        is_quoted = pa.array([self._dialect.is_cell_quoted(record[0], column_index) for record in records])
+        return pc.if_else(pc.and_(is_kept, is_quoted), cells, trimmed)
+
+    def _trim_cells(self, cells: pa.Array, field: str, block: str) -> pa.Array:
         """Return binary values, whose encoding is yet to be validated."""
         if self._delimiter != self._header.separator:
             cells = pc.replace_substring(cells, self._delimiter, self._header.separator)
+        options = self._selector.options
+        is_text_id = field in self._selector.id_fields and options.id_format == "text"
+        if is_text_id and field in self._cell_names and '"' in block:
+            return self._trim_unquoted_cells(cells, field, block).cast(pa.binary())
         cells = pc.ascii_trim_whitespace(cells).cast(pa.binary())
-        options, is_id = self._selector.options, field in self._selector.id_fields
-        if (is_id and options.id_format == "text") or not has_any_byte(cells, b"\xc2\xe2\xe3"):  # See _UNICODE_SPACE.
+        if is_text_id or not has_any_byte(cells, b"\xc2\xe2\xe3"):  # See _UNICODE_SPACE.
             return cells
         trimmed = pc.replace_substring_regex(cells, rf"(?s)^{_UNICODE_SPACE}(?:\s|{_UNICODE_SPACE})*(.*)", r"\1")
         trimmed = pc.replace_substring_regex(trimmed, rf"(?:\s|{_UNICODE_SPACE})+$", "")
@@ -225,7 +239,8 @@ class DelimitedReader:
         spellings = pa.array(
             {encode_text(text).lower() for name in self._header.names for text in list_spellings(name)}
         )
-        lowercase_cells = pc.ascii_lower(chunk.columns[id_fields[0]].cast(pa.string(), safe=False)).cast(pa.binary())
+        id_cells = pc.ascii_trim_whitespace(chunk.columns[id_fields[0]].cast(pa.string(), safe=False))
+        lowercase_cells = pc.ascii_lower(id_cells).cast(pa.binary())
         candidates = pc.indices_nonzero(pc.is_in(lowercase_cells, spellings)).to_pylist()
         indexes = [
             index

@@ -163,13 +163,28 @@ def _reject_unnamed_columns(lines: list[str], separator: str, candidates: Sequen
             )
 
 
+def _is_plausible_separator(other: str, line: str, separator: str, name_count: int) -> bool:
+    """Return whether `other` may separate `line`. If it ranks after `separator`, the line's cells must suggest it."""
+    cells = [cell.strip() for cell in line.split(other)]
+    if len(cells) < name_count or other == separator:
+        return False
+    if other in itertools.takewhile(separator.__ne__, _RANKED_SEPARATORS):
+        return True
+    if name_count == 1 or separator not in (",", ";") or other == ",":
+        return False
+    has_decimal = len(cells) > name_count and any(re.fullmatch(r"-?\d+,\d+", cell) for cell in cells[1:])
+    has_text_or_list = any(re.search(rf"{separator} |^[\[{{(].*{separator}", cell) for cell in cells[1:])
+    return cells[0].isdigit() or has_decimal or has_text_or_list  # A namespace, as in `auth0|ana`, is no number.
+
+
 def _reject_separators_in_ids(lines: list[str], separator: str, names: list[str], id_names: list[str]) -> None:
     """Raise if `separator` may be part of a value, as the decimal comma of `1;2;4,5` is."""
     lines = [re.sub(r'"[^"]*"', "", line) for line in lines if _has_values(line)]
     rows = [dict(zip(names, split_line(line, separator), strict=False)) for line in lines]
-    for other in itertools.takewhile(separator.__ne__, _RANKED_SEPARATORS):
+    for other in _RANKED_SEPARATORS:
         matches = [
-            line.count(other) + 1 >= len(names) and any(other in row.get(name, "") for name in id_names)
+            _is_plausible_separator(other, line, separator, len(names))
+            and any(other in row.get(name, "") for name in id_names)
             for line, row in zip(lines, rows, strict=True)
         ]
         if _is_majority(matches):

@@ -1,6 +1,5 @@
 """The reader of JSON objects: one per line, concatenated, indented or in an array."""
 
-import contextlib
 import dataclasses
 import functools
 import json
@@ -11,9 +10,11 @@ from typing import Any, TextIO
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.json as arrow_json
 
 from coengage.core.errors import InvalidInputError
+from coengage.events.python_values import EXACT_FLOAT_LIMITS
 from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
 from coengage.events.readers.input_file import InputFile
 from coengage.events.readers.records import RecordConverter, read_records
@@ -23,6 +24,7 @@ _VALUE_END = re.compile(r"\n|\}(?=[ \t]*(,?)[ \t]*\{)|[\[\]]")
 _BRACE = re.compile(r"\{|\}(?=[\s,]*(\{|\Z)?)")  # The group is the next object's start, or the empty end of the text.
 _REVERSED_TOKEN = re.compile(r'[{}]|"(?:[^"]|"\\)*+"')  # A brace or a string, in reversed JSON.
 _DECODER = json.JSONDecoder()
+_SUCCESSOR_CAUSE = "JSON is malformed: the object follows an unclosed one, and may be a part of it"
 
 
 def _find_value_end(block: str, start: int) -> int:
@@ -36,6 +38,18 @@ def _find_value_end(block: str, start: int) -> int:
     return len(block)
 
 
+def _find_indented_end(block: str, start: int, line_end: int) -> int | None:
+    """Return the end of the malformed object at `start` by its indentation, or None if it is not indented."""
+    if not re.fullmatch(r"\{(.*[{\[])?[ \t]*\n", block[start:line_end]):
+        return None
+    line = block[block.rfind("\n", 0, start) + 1 : line_end]
+    width = len(line) - len(line.lstrip())
+    if block[line_end : line_end + width + 1].strip():
+        return None
+    match = re.compile(rf"\n[ \t]{{0,{width}}}\}}|\n(?=[ \t]{{0,{width}}}\{{)").search(block, line_end)
+    return match.end() if match else len(block)
+
+
 def _may_contain_row(text: str) -> bool:
     """Return whether the malformed object `text` is unclosed, and has an inner object that ends as a row does."""
     depth, lacks_braces = 0, text.count("{") > text.count("}")
@@ -46,19 +60,36 @@ def _may_contain_row(text: str) -> bool:
             if match[1] == "" or (match[1] and lacks_braces):
                 return True
             depth -= 1
-    return _ends_with_object(text[1:])  # Braces in its strings mislead the count.
+    return any(_find_trailing_objects(text))  # Braces in its strings mislead the count.
 
 
-def _ends_with_object(text: str) -> bool:
-    """Search backward for the object's start, because each failed `raw_decode` reads all of `text`."""
-    depth = 0
-    for match in _REVERSED_TOKEN.finditer(text[::-1]):
+def _find_trailing_objects(text: str) -> Iterator[int]:
+    """Yield the starts of the valid objects that end the malformed `text`, from last to first.
+
+    The search goes backward, because each failed `raw_decode` reads all of `text`.
+    """
+    depth, end = 0, len(text)
+    for match in _REVERSED_TOKEN.finditer(text[:0:-1]):
         depth += (match[0] == "}") - (match[0] == "{")
         if match[0] == "{" and depth <= 0:
-            with contextlib.suppress(ValueError, RecursionError):
-                return not _VALUE_START.search(text, _DECODER.raw_decode(text, len(text) - match.end())[1])
-            break
-    return False
+            start = len(text) - match.end()
+            try:
+                if _VALUE_START.search(text, _DECODER.raw_decode(text, start)[1], end):
+                    return
+            except (ValueError, RecursionError):
+                return
+            yield start
+            depth, end = 0, start
+
+
+def _find_successors(text: str, error_index: int) -> list[int]:
+    """Return the starts of the possible rows that end the malformed `text`.
+
+    In a valid prefix of an object, only those with its first key count. Others are taken for nested objects.
+    """
+    is_valid_prefix = error_index >= len(text.rstrip())
+    opening = text.partition(":")[0] if is_valid_prefix else "{"
+    return sorted(start for start in _find_trailing_objects(text) if text.startswith(opening, start))
 
 
 def _check_single_row(block: str, start: int, end: int) -> None:
@@ -85,12 +116,16 @@ def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
         try:
             values[start], position = _DECODER.raw_decode(block, start)
         except (ValueError, RecursionError) as error:
-            if not is_final and getattr(error, "pos", 0) >= len(block):
-                # A predecessor on the same line stays with it, for _check_single_row.
-                return values, values.popitem()[0] if values and "\n" not in block[position:start] else start
+            error_position, end = getattr(error, "pos", 0), _find_value_end(block, start)
+            indented_end = _find_indented_end(block, start, end)
+            if not is_final and len(block) in (error_position, indented_end):
+                # The indentation stays with it. So does a predecessor on the same line, for _check_single_row.
+                return values, values.popitem()[0] if values and "\n" not in block[position - 1 : start] else position
+            _check_single_row(block, start, end)
             values[start] = ValueError(f"JSON is malformed: {getattr(error, 'msg', error)}")
-            position = _find_value_end(block, start)
-            _check_single_row(block, start, position)
+            position = indented_end or end
+            for index in _find_successors(block[start:position], error_position - start):
+                values[start + index] = ValueError(_SUCCESSOR_CAUSE)
     return values, len(block)
 
 
@@ -108,6 +143,12 @@ def infer_schema(records: list[Any]) -> pa.Schema | None:
         return None
 
 
+def _may_have_rounded_integers(column: pa.Array | pa.ChunkedArray) -> bool:
+    """Arrow parses an integer as a float if the schema says so."""
+    values = pc.list_flatten(column) if pa.types.is_list(column.type) else column
+    return values.type == pa.float64() and (pc.max(pc.abs(values)).as_py() or 0) >= EXACT_FLOAT_LIMITS[64]
+
+
 def parse_uniform_block(block: str, schema: pa.Schema, selector: ColumnSelector, first_row: int) -> Chunk | None:
     """Return None unless all objects fit `schema` and have the same event fields."""
     try:
@@ -121,7 +162,7 @@ def parse_uniform_block(block: str, schema: pa.Schema, selector: ColumnSelector,
     has_exact_ids = all(
         field in columns and columns[field].type in (pa.string(), pa.int64()) for field in selector.id_fields
     )
-    if not has_exact_ids or any(column.null_count for column in columns.values()):
+    if not has_exact_ids or any(column.null_count or _may_have_rounded_integers(column) for column in columns.values()):
         return None
     return Chunk(columns, np.arange(first_row, first_row + len(table)))
 

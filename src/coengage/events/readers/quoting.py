@@ -43,6 +43,10 @@ class Dialect:
         # The first alternative is a fast path for lines without quotes and backslashes.
         return list(re.finditer(rf'(?s)(?!\Z)(?:[^"\\\r\n]*+|(?>{cell}|{self._separator})*)(?:\r\n?|\n|\Z)', block))
 
+    def is_cell_quoted(self, record: str, column_index: int) -> bool:
+        pattern = rf'(?s)(?:(?>{self._cell})?+{self._separator}){{{column_index}}}{self._padding}"'
+        return bool(self._quoted_text and re.match(pattern, record))
+
     def convert_block(self, block: str, *, is_final: bool) -> tuple[bytes, int]:
         """Return complete records in RFC 4180, and their length in `block`. The rest belongs to the next block."""
         data, special_characters = encode_text(block), '"\\' if self.quoting == "escaped" else '"'

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import string
 from collections.abc import Iterator
 from typing import Any
 
@@ -20,7 +21,7 @@ _ODS_MEDIA_TYPE = b"application/vnd.oasis.opendocument"
 def format_cell(value: object) -> str:
     if isinstance(value, float) and value.is_integer():
         return str(int(value)) if abs(value) < MAX_EXACT_NUMBER else f"{value:.15E}"
-    return str(value)
+    return str(value).strip(string.whitespace)  # Otherwise trimming would depend on the quotes of csv.writer.
 
 
 def read_cells(workbook: CalamineWorkbook, name: str, has_merges: bool) -> list[list[Any]]:
