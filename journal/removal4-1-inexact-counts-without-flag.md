@@ -3,7 +3,7 @@
 Found by an independent model-run test of user removal (removal4-1).
 
 **Symptom.** On an upgraded cluster, and in a saved model, 5 users' trend vanished when 300 users with one click each were deleted. It also did when 5 repeat users
-were deleted before 100 others. After 50 new accounts were deleted, their item kept 10 times its correct score. In a test, deleting crawlers set no flag either.
+were deleted before 100 others. After 50 new accounts were deleted, their item kept 10 times its correct score. Deleting 5 crawlers also ended the trend.
 
 **Cause.** [core2-4](core2-4-deleted-repeat-users-end-trends.md) flagged only repeated pairs, by their share of the count at their own removal. Later removals raise that share.
 And a removal applied the weights of new accounts, which a build of 0.5.0 didn't have.
