@@ -18,7 +18,12 @@ from coengage.config import parse_config
 from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
 from coengage.roles.storage.etcd_binary import find_etcd
 from tests.faults.checker import READ_KINDS, count_overlaps, get_statuses
-from tests.faults.cluster_faults import SERVER_GROUP_FAULTS, STORAGE_GROUP_FAULTS
+from tests.faults.cluster_faults import (
+    SERVER_GROUP_FAULTS,
+    STORAGE_GROUP_FAULTS,
+    start_server_alone,
+    start_server_without_controllers,
+)
 from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
 from tests.faults.flood import FloodWorkload
@@ -42,7 +47,7 @@ from tests.faults.process_faults import (
     pause_node,
     truncate_open_files,
 )
-from tests.faults.scenario import Step, inject_sequentially, run_scenario
+from tests.faults.scenario import Step, inject_separately, inject_sequentially, run_scenario
 from tests.faults.verdicts import check_history, list_failures
 from tests.faults.workload import BusyWorkload, RollbackWorkload, Workload, record_workload
 
@@ -89,7 +94,11 @@ def generate_steps(deployment, generator):
         groups += [[(fault, choose_node("server"))] for fault in SERVER_GROUP_FAULTS]
         for faults in generator.sample(groups, len(groups)):
             durations = STORAGE_DURATIONS if all(node.role == "storage" for _, node in faults) else DURATIONS
-            yield Step(faults, generator.choice(durations), during_switch=generator.random() < 0.4)
+            step = Step(faults, generator.choice(durations), during_switch=generator.random() < 0.4)
+            yield step
+            fault, node = faults[0]
+            if fault is start_server_alone:  # Another entry in `groups` would change the steps of every seed.
+                yield step._replace(faults=[(start_server_without_controllers, node)])
 
 
 def compute_ingest_gaps(history):
@@ -184,6 +193,7 @@ async def run_until_eof(workload):
 @click.option("--busy", "is_busy", is_flag=True, help="Add 2,400 requests/s per server.")
 @click.option("--rollbacks", "has_rollbacks", is_flag=True, help="Roll back three times after each build.")
 @click.option("--overlap", "has_overlap", is_flag=True, help="Start each fault while earlier ones last.")
+@click.option("--separate", "is_separate", is_flag=True, help="Without --overlap, leave 8 s after each recovery.")
 @click.option("--optional-check", "optional_names", multiple=True, help="A check for which the faults give no case.")
 @click.option("--max-stall-seconds", default=0.0, help="Accept failures this short without a fault, on a busy machine.")
 @click.option("--seed", default=0)
@@ -199,6 +209,7 @@ def main(
     is_busy,
     has_rollbacks,
     has_overlap,
+    is_separate,
     optional_names,
     max_stall_seconds,
     seed,
@@ -222,7 +233,7 @@ def main(
         steps = itertools.islice(
             (step for step in steps if re.search(fault_pattern, step.describe_faults())), fault_count
         )
-        inject_steps = inject_overlapping if has_overlap else inject_sequentially
+        inject_steps = inject_overlapping if has_overlap else inject_separately if is_separate else inject_sequentially
         uvloop.run(
             run_scenario(deployment, steps, history_path, seed, create_workload, inject_steps, max_stall_seconds)
         )

@@ -50,7 +50,12 @@ GRAPH_FIELDS = ("version", "log_offset", "event_count", "event_checksum")
 _ACTIVE_SECONDS = 60
 _CONCURRENCY_SECONDS = 0.3  # Writes of one ID that arrive within this time may be saved in any order.
 _LEASE_SECONDS = 5
-_UNREADY_DELAYS = {"partition_node": _LEASE_SECONDS, "partition_from_storage": _LEASE_SECONDS, "start_server_alone": 0}
+_UNREADY_DELAYS = {
+    "partition_node": _LEASE_SECONDS,
+    "partition_from_storage": _LEASE_SECONDS,
+    "start_server_alone": 0,
+    "start_server_without_controllers": 0,
+}
 _MIN_LIBRARY_FAILURE_SECONDS = 9.9  # Its default timeout, less the error of the event loop's cached time.
 _CHECKSUM_MODULUS = 1 << 64
 _MAX_SEARCH_SIZE = 1 << 21  # A version fails if this many partial sums of its ambiguous writes don't explain it.

@@ -94,18 +94,30 @@ STORAGE_GROUP_FAULTS = (restart_from_old_majority, restart_after_exclusion, reco
 
 @contextlib.asynccontextmanager
 async def start_server_alone(node, generator):
-    """The controllers are paused, so the dead servers' reports stay, and only `node` can notice their absence."""
-    deployment = node.deployment
-    endpoint = deployment.endpoints[deployment.get_nodes("server").index(node)]
     async with contextlib.AsyncExitStack() as restarts:
-        for controller in deployment.get_nodes("controller"):
-            await restarts.enter_async_context(pause_node(controller, generator))
         async with kill_node(node, generator):
-            for peer in deployment.get_nodes("server"):
+            for peer in node.deployment.get_nodes("server"):
                 if peer != node:
                     await restarts.enter_async_context(kill_node(peer, generator))
-        await wait_for_json(deployment, [f"{endpoint}/healthz"], lambda _: True)
         await asyncio.sleep(_START_SECONDS)
+        yield
+
+
+@contextlib.asynccontextmanager
+async def _pause_controllers(deployment, generator):
+    async with contextlib.AsyncExitStack() as pauses:
+        for controller in deployment.get_nodes("controller"):
+            await pauses.enter_async_context(pause_node(controller, generator))
+        yield
+
+
+@contextlib.asynccontextmanager
+async def start_server_without_controllers(node, generator):
+    """Like `start_server_alone`, but the dead servers' reports stay, so only `node` can notice their absence."""
+    deployment = node.deployment
+    endpoint = deployment.endpoints[deployment.get_nodes("server").index(node)]
+    async with _pause_controllers(deployment, generator), start_server_alone(node, generator):
+        await wait_for_json(deployment, [f"{endpoint}/healthz"], lambda _: True)
         yield
 
 
@@ -123,9 +135,7 @@ async def _wait_for_fresh_graph(deployment, max_age):
 async def stop_builds_after_switch(node, generator):
     """Make a graph whose age clients can bound pass stale_after while all servers answer."""
     await _wait_for_fresh_graph(node.deployment, STALE_AFTER - 1)
-    async with contextlib.AsyncExitStack() as pauses:
-        for controller in node.deployment.get_nodes("controller"):
-            await pauses.enter_async_context(pause_node(controller, generator))
+    async with _pause_controllers(node.deployment, generator):
         yield
 
 

@@ -20,8 +20,10 @@ HISTORY_WINDOW = 20
 POOL_MAX_LAG = 1
 # With this cluster_weight, an item's score exceeds MIN_POOL_SCORE only if the item is in a queue.
 MIN_POOL_SCORE = 1e-5
+FRESHNESS_DEADLINE = 120  # The checker applies it to all configurations, because the workload requests builds.
+# Not in _BASE_CONFIG: scheduled builds would conceal a request that starts no build, and shorten the retry delays.
+_SHORT_SCHEDULE = {"refresh_interval": "30s", "freshness_deadline": f"{FRESHNESS_DEADLINE}s"}
 _BASE_CONFIG = {
-    "build": {"refresh_interval": "30s", "freshness_deadline": "120s"},
     "events": {"weights": {"click": 1, "dislike": -1}},
     "ranking": {"tune": False, "cluster_weight": 1e-6},
     "serving": {"stale_after": f"{STALE_AFTER}s", "processes": 1},
@@ -35,12 +37,13 @@ CONFIGS = {
     "retention": {
         **_BASE_CONFIG,
         "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s", "processes": 2},
-        "build": _BASE_CONFIG["build"] | {"history_window": f"{HISTORY_WINDOW}s"},
+        "build": {"history_window": f"{HISTORY_WINDOW}s"},
         "log": {"retention": f"{HISTORY_WINDOW}s"},
     },
     # With FloodWorkload.
     "small_memory": {
         **_BASE_CONFIG,
+        "build": _SHORT_SCHEDULE,
         "ranking": _BASE_CONFIG["ranking"]
         | {"pool_weight": 5.0},  # Beside the flood's histories, new users weigh 1/64.
         "serving": _BASE_CONFIG["serving"] | {"live_memory": "64MiB"},
@@ -48,6 +51,7 @@ CONFIGS = {
     # Deployment sets log.archive. The workload adds retractions, and enough events for tuning.
     "archive": {
         **_BASE_CONFIG,
+        "build": _SHORT_SCHEDULE,
         "ranking": _BASE_CONFIG["ranking"] | {"tune": True, "pool_weight": 5.0},  # New users weigh 1/64 there.
         "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s"},
     },

@@ -16,7 +16,7 @@ from tests.faults.cluster_faults import (
     kill_shard,
     replace_disks_in_turn,
     restart_from_old_majority,
-    start_server_alone,
+    start_server_without_controllers,
     stop_builds_after_switch,
     wait_for_windowed_cuts,
 )
@@ -141,7 +141,7 @@ MUTATIONS = {
         "roles/server/app/monitoring_routes.py",
         "if not self._has_been_ready:",
         "if False:",
-        fault=start_server_alone,
+        fault=start_server_without_controllers,
     ),
     "empty_node_is_up": Mutation(  # The log is lost, so no build succeeds again.
         "recovery",

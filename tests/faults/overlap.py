@@ -9,7 +9,7 @@ from tests.faults.cluster_faults import (
     SERVER_GROUP_FAULTS,
     STORAGE_GROUP_FAULTS,
     restart_from_old_majority,
-    start_server_alone,
+    start_server_without_controllers,
 )
 from tests.faults.scenario import inject_step, wait_for_recovery, wait_for_replicated_log, wait_for_switch
 
@@ -32,8 +32,8 @@ def _list_locks(step):
         locks.add(node)
         if fault in (*STORAGE_GROUP_FAULTS, *SERVER_GROUP_FAULTS):
             locks.update(node.deployment.get_nodes(node.role))
-        if fault is start_server_alone:
-            locks.update(node.deployment.get_nodes("controller"))
+        if fault is start_server_without_controllers:
+            locks.update(node.deployment.get_nodes("server"), node.deployment.get_nodes("controller"))
         if fault is restart_from_old_majority:
             locks.update(node.deployment.nodes)
         if node.role == "storage" and fault not in _MAJORITY_FAULTS:

@@ -112,13 +112,21 @@ async def inject_step(step, recorder, generator):
 
 
 async def inject_sequentially(deployment, steps, recorder, generator):
+    """Start each step as soon as the cluster has recovered. Then leave a fault-free period for each step."""
+    steps = list(steps)
     for step in steps:
         if step.during_switch:
             await wait_for_switch(deployment)
         async with inject_step(step, recorder, generator) as result:
             await wait_for_recovery(deployment)
             result["recovered_at"] = read_time()
-        await asyncio.sleep(SETTLING_SECONDS + _FAULT_FREE_SECONDS)
+    await asyncio.sleep(SETTLING_SECONDS + len(steps) * _FAULT_FREE_SECONDS)
+
+
+async def inject_separately(deployment, steps, recorder, generator):
+    """Leave a fault-free period after each step."""
+    for step in steps:
+        await inject_sequentially(deployment, [step], recorder, generator)
 
 
 async def run_scenario(

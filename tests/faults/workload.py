@@ -246,7 +246,9 @@ class Workload:
             await asyncio.sleep(dataset.STALE_AFTER)
 
     async def _roll_back(self, index):
-        if await self._send_request("rollback", index, "/v1/rollback?force=true", json={}, timeout=15):
+        """With an archive, a retraction precedes the rollback, which then needs `force`."""
+        path = "/v1/rollback?force=true" if self._config.log.archive else "/v1/rollback"
+        if await self._send_request("rollback", index, path, json={}, timeout=15):
             self._has_rolled_back = True
 
     async def _build_version(self):
@@ -445,7 +447,7 @@ async def record_workload(
     """`config` has the cluster's settings, which the history records for the checker."""
     settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy", "pool_window")}
     settings["is_fully_replicated"] = config.serving.replicated_memory is None
-    settings |= {name: getattr(config.build, name) for name in ("history_window", "freshness_deadline")}
+    settings |= {"history_window": config.build.history_window, "freshness_deadline": dataset.FRESHNESS_DEADLINE}
     settings |= {"has_replicas": len(endpoints) >= 2 * config.serving.shards, "max_stall_seconds": max_stall_seconds}
     with gzip.open(history_path, "wb") as history_file:
         async with create_session(api_key) as session, AsyncClient(endpoints, api_key=api_key) as client:
