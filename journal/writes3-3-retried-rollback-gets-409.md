@@ -10,7 +10,7 @@ another rollback, which undoes the first. A second `publish` of a held graph got
 **Fix.** The transaction that saves a rollback, `publish` or `discard` stores the versions and the hold that it has read, beside its
 write ID. A later copy starts from those.
 
-**Cost.** One etcd read per such command, and a key that expires with the ID. The publication state has only two versions, so a copy that
-arrives after two further graphs, or after one for `discard`, still gets 409. The command is superseded by then.
+**Cost.** One etcd read per such command, and a key that expires with the ID.
+A copy that follows further versions is [writes4-2](writes4-2-late-copy-of-a-command-gets-409.md).
 
 **Test.** `test_copies_of_a_rollback_return_one_version` and `test_copies_of_a_publish_request_succeed`.

@@ -61,16 +61,18 @@ async def test_backup_lists_the_events_of_an_incomplete_deletion(log, tmp_path, 
     assert len(await log.read_all_rows()) == len(read_backup_events(tmp_path)) == 2
 
 
-async def test_deletion_that_has_waited_ends_its_scan_before_its_deadline(log, monkeypatch):
+@pytest.mark.parametrize("has_write_id", [False, True])
+async def test_deletion_that_has_waited_ends_its_scan_before_its_deadline(log, monkeypatch, has_write_id):
     async def stall_once(*_):
-        monkeypatch.setattr(user_scan, "expand_bundles", AsyncMock(side_effect=UnavailableError("stalled")))
+        results = [UnavailableError("stalled")] * 2 + [[]] * 2  # The check for overtaking events selects no bundle.
+        monkeypatch.setattr(user_scan, "expand_bundles", AsyncMock(side_effect=results))
         await asyncio.Event().wait()
 
     monkeypatch.setattr(user_scan, "expand_bundles", stall_once)
     monkeypatch.setattr(user_scan, "_SCAN_TIMEOUT", 30)
     monkeypatch.setattr(user_scan, "_COMMIT_SECONDS", 20)
     monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 60)
-    origin = WriteOrigin(read_clock() - 35, generate_write_id(get_time_ms() + 90_000))
+    origin = WriteOrigin(read_clock() - 35, generate_write_id(get_time_ms() + 90_000) if has_write_id else "")
     offset = await log.writer.append_deletions(["user"], origin=origin)
     assert list((await user_scan.read_incomplete_offsets(log.etcd)).values()) == [offset]
 
@@ -91,3 +93,19 @@ async def test_deletion_without_a_write_id_of_an_active_user_can_wait_for_anothe
     monkeypatch.setattr(user_scan.UserScan, "find_events", append_during_scan)
     await log.writer.append_deletions(["other"], origin=WriteOrigin(write_id=generate_write_id(get_time_ms() + 90_000)))
     assert await tasks[0] < await tasks[1]
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="writes4-3: a slow scan outlasts the deletion's lock")
+async def test_deletion_without_a_write_id_of_an_active_user_survives_a_slow_scan(log, monkeypatch):
+    async def stall_first_scan(*arguments):
+        if not tasks:
+            event = log.append_events(1, user_id="user", timestamp=FUTURE_MS, backfill=True)
+            tasks.append(asyncio.create_task(event))
+            await asyncio.wait(tasks)
+        return await scan_log(*arguments)
+
+    tasks, scan_log = [], user_scan.UserScan._scan_log
+    monkeypatch.setattr(user_scan, "_SCAN_TIMEOUT", 60)
+    monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 120)
+    monkeypatch.setattr(user_scan.UserScan, "_scan_log", stall_first_scan)
+    assert await log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 5)) < await tasks[0]

@@ -14,7 +14,7 @@ from coengage.log.write.origin import SettledWritesError
 from coengage.transport.cluster_clock import ClusterTime
 
 _IDS_PREFIX = "/log/write-ids-v1/"  # + write ID. The mod_revision of a saved write's key is its offset.
-_CONTEXT_SUFFIX = "/context"  # Follows the key of a command's write ID, and so expires with it.
+_CONTEXT_SUFFIX, _RESULT_SUFFIX = "/context", "/result"  # They follow the key of a write ID, and so expire with it.
 _SAVED, _CANCELLED = b"saved", b"cancelled"
 ID_PATTERN = re.compile(r"[0-9]{15}-[0-9a-f]{16}")
 _RETENTION_MS = 240_000  # After the deadline. It exceeds EPOCH_TIMEOUT, which ends a paused writer's commit.
@@ -38,6 +38,11 @@ def create_id_expiry(now_ms: int) -> Delete:
 def get_context_key(write_id: str) -> str:
     """Return the key of the state that the saved copy of a command has read."""
     return _IDS_PREFIX + write_id + _CONTEXT_SUFFIX
+
+
+def get_result_key(write_id: str) -> str:
+    """Return the key of the response to a command that has succeeded."""
+    return _IDS_PREFIX + write_id + _RESULT_SUFFIX
 
 
 async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str]) -> int:

@@ -1,5 +1,6 @@
 """The routes that build, publish, roll back and export versions."""
 
+import contextlib
 import functools
 from collections.abc import Awaitable
 from dataclasses import replace
@@ -13,7 +14,7 @@ from coengage.etcd.membership import NodeInfo, list_nodes, read_members
 from coengage.log.cut import has_deletions
 from coengage.log.restore_state import check_no_restore
 from coengage.log.retractions import read_retraction_offset
-from coengage.log.write.write_ids import get_context_key
+from coengage.log.write.write_ids import get_context_key, get_result_key
 from coengage.publication.commands import SaveRequest, read_status, request_build, roll_back, settle_hold
 from coengage.publication.records import BuildStatus, ControllerStatus, VersionRecord
 from coengage.publication.store import decode_record, encode_record, read_manifest
@@ -73,29 +74,40 @@ async def roll_back_version(context: ServerContext, request: HttpRequest, query:
     """Republish the previous graph under a new version. This is not idempotent."""
     save_request, status, is_saved = await _prepare_command(context, request)
     retraction_offset = None if query.force or is_saved else await read_retraction_offset(context.etcd)
-    return await _run_command(roll_back(context.etcd, save_request, retraction_offset, status))
+    return await _run_command(context, request, roll_back(context.etcd, save_request, retraction_offset, status))
 
 
 async def publish_held_graph(context: ServerContext, request: HttpRequest) -> PublishedVersion:
     """Publish the graph that is held back."""
     save_request, status, _ = await _prepare_command(context, request)
-    return await _run_command(settle_hold(context.etcd, save_request, "publish", status))
+    return await _run_command(context, request, settle_hold(context.etcd, save_request, "publish", status))
 
 
 async def discard_held_graph(context: ServerContext, request: HttpRequest) -> PublishedVersion:
     """Discard the graph that is held back, but not its events. Return the current version."""
     save_request, status, _ = await _prepare_command(context, request)
-    return await _run_command(settle_hold(context.etcd, save_request, "discard", status))
+    return await _run_command(context, request, settle_hold(context.etcd, save_request, "discard", status))
 
 
-async def _run_command(command: Awaitable[VersionRecord]) -> PublishedVersion:
+async def _run_command(
+    context: ServerContext, request: HttpRequest, command: Awaitable[VersionRecord]
+) -> PublishedVersion:
+    """Store the result for copies of `request`, because later versions can hide the command's effect."""
+    write_id = get_origin(request).write_id
     try:
         record = await command
     except UnavailableError:
         raise
     except CoengageError as error:
+        with contextlib.suppress(UnavailableError):  # A 503 would invite a second rollback.
+            if write_id and (saved_result := await context.etcd.get(get_result_key(write_id))):
+                return decode_record(saved_result.value, PublishedVersion)
         raise HttpError(409, str(error)) from error
-    return PublishedVersion(record.version, record.graph.log_offset, record.graph.event_count)
+    result = PublishedVersion(record.version, record.graph.log_offset, record.graph.event_count)
+    if write_id:
+        with contextlib.suppress(UnavailableError):
+            await context.etcd.put(get_result_key(write_id), encode_record(result))
+    return result
 
 
 async def _check_deletions(context: ServerContext, query: ExportQuery, record: VersionRecord) -> None:
