@@ -7,6 +7,7 @@ import pytest
 from coengage import Client
 from coengage.cli.node_files import override_config, write_config
 from coengage.config import load_config
+from tests.support.child_processes import find_child
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.waiting import wait_until
 
@@ -28,8 +29,7 @@ def wait_for_problems(cluster, *expected_problems):
 
 def test_paused_worker_and_request_process_are_problems(cluster):
     wait_until(lambda: len(wait_for_problems(cluster)["nodes"]) == 6, "all nodes")
-    children = psutil.Process(cluster.get_node("server-1")["pid"]).children()
-    (request_process,) = (child for child in children if "request_process" in " ".join(child.cmdline()))
+    request_process = find_child(psutil.Process(cluster.get_node("server-1")["pid"]), "request_process")
     request_process.suspend()
     cluster.signal_node("worker-1", signal.SIGSTOP)
     server_problem = "server-1 is failing: 1 of 1 request processes do not answer"

@@ -97,9 +97,10 @@ def test_internal_ports_need_the_secrets_and_a_signal_during_a_pause_stops_the_c
         dask_ports = {int(cluster.get_node(name)["address"].split(":")[1]) + 1 for name in ("controller-0", "worker-0")}
 
         def list_ports():
-            connections = (
-                connection for process in list_processes(cluster) for connection in process.net_connections()
-            )
+            connections = []
+            for process in list_processes(cluster):
+                with contextlib.suppress(psutil.NoSuchProcess):  # A kernel compiler exits when the cache is complete.
+                    connections += process.net_connections()
             return {connection.laddr.port for connection in connections if connection.status == psutil.CONN_LISTEN}
 
         wait_until(lambda: dask_ports <= list_ports(), "the Dask ports", 120)

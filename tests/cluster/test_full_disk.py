@@ -10,6 +10,7 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
 from coengage.roles.storage import etcd_disk
 from coengage.roles.storage.node import run_node
+from tests.support.child_processes import find_child
 from tests.support.cluster_storage import StorageCluster
 
 
@@ -27,11 +28,7 @@ async def test_member_keeps_its_data_after_a_crash_on_a_full_disk(tmp_path, monk
                 member_id = await read_member_id()
                 with monkeypatch.context() as patch:
                     patch.setattr(etcd_disk, "MIN_FREE_BYTES", shutil.disk_usage(tmp_path).total)
-                    (process,) = (
-                        child
-                        for child in psutil.Process().children()
-                        if str(tmp_path) in str(child.cmdline()) and child.name().startswith("etcd")
-                    )
+                    process = find_child(psutil.Process(), str(etcd_disk.EtcdDisk(config).directory))
                     process.send_signal(signal.SIGABRT)
                     await asyncio.sleep(1)
                     with pytest.raises(UnavailableError):

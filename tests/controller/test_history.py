@@ -19,19 +19,24 @@ from tests.support.cluster import LocalCluster, run_cli
 from tests.support.graph_reference import create_events
 from tests.support.waiting import wait_until
 
-DAY_MS, NOW_MS = 86_400_000, int(1000 * time.time())
-ROWS = [(f"user-{user}", f"day-{day}", "click", NOW_MS - day * DAY_MS) for user in range(100) for day in (2, 4, 8, 16)]
-EVENTS = create_events(*zip(*ROWS, strict=True))
+DAY_MS = 86_400_000
 GRAPH_FIELDS = "event_count", "event_checksum", "rows_read", "history_complete"
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def rows():
+    """Dated at their first use, because the status shows their ages."""
+    now_ms, ages = int(1000 * time.time()), (2, 4, 8, 16)
+    return [(f"user-{user}", f"day-{day}", "click", now_ms - day * DAY_MS) for user in range(100) for day in ages]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, rows):
     options = {"shards": 1, "replicas": 1, "storage_nodes": 1, "workers": 2}
     with LocalCluster(tmp_path_factory.mktemp("history"), {"build": {"event_budget": 200}}, **options) as cluster:
         with Client(cluster.url) as client:
             wait_until(lambda: client.get_status()["writes"]["available"], "a writable log")
-            events = [dict(zip(("user_id", "item_id", "event_type", "timestamp"), row, strict=True)) for row in ROWS]
+            events = [dict(zip(("user_id", "item_id", "event_type", "timestamp"), row, strict=True)) for row in rows]
             for _ in range(2):  # Plain HTTP, because it never retries.
                 url = f"{cluster.url}/v1/events?backfill=true"
                 httpx.post(url, json=events, timeout=120, trust_env=False).raise_for_status()
@@ -59,10 +64,11 @@ def list_aggregates(cluster):
     return wait_until(list_directories, "the removal of the previous aggregates")
 
 
-def test_status_reports_the_read_rows_and_the_retained_events(cluster, client):
+def test_status_reports_the_read_rows_and_the_retained_events(cluster, client, rows):
+    events = create_events(*zip(*rows, strict=True))
     status = client.get_status()
     assert status["rows_read"]["count"] == 800
-    assert status["rows_read"]["checksum"] == format_checksum(2 * int(hash_events(EVENTS).sum()))
+    assert status["rows_read"]["checksum"] == format_checksum(2 * int(hash_events(events).sum()))
     assert (status["event_count"], status["item_count"]) == (200, 2)
     assert status["retained_share"] == pytest.approx(0.25)
     assert "click: 200 events, median age 3.0 days, oldest 4.0 days" in run_cli("status", "--url", cluster.url).stdout
