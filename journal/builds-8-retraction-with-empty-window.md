@@ -11,8 +11,8 @@ build.history_window`.
 retraction, a deletion, a lost shard or an incomplete history needs a graph. A retraction or a lost shard also ends the delay before a
 retry, which is up to 5 minutes in this state.
 
-**Cost.** The new graph keeps the old age, so it becomes stale as before. It [can lack](core4-1-retention-empties-graph.md) the events that `log.retention` has deleted, and lacks
-those that were only in the last graph because no earlier one had them.
+**Cost.** The new graph keeps the old age, so it becomes stale as before. It [can lack](core4-1-retention-empties-graph.md) the events that `log.retention` has deleted.
+See also [graphs4-1](graphs4-1-backdated-window-omits-events.md).
 
 **Test.** tests/controller/test_removal_builds.py, and `test_retraction_does_not_wait_for_a_retry` in test_build_triggers.py.
 

@@ -52,6 +52,19 @@ def test_only_large_and_significant_changes_are_deviations(changes, baseline, ex
         assert list_deviations(served, graph, recent_graphs) == []
 
 
+@pytest.mark.parametrize(
+    ("changes", "expected_names"),
+    [
+        ({"event_count": 1000, "user_count": 100, "item_count": 100, "quality": NEWS_HOUR}, []),
+        ({"event_count": 100_000, "item_count": 8000}, ["item_count"]),
+        ({"quality": GraphQuality(0.11, 2000, 0.0, 540)}, ["list_overlap", "validation_recall"]),
+    ],
+)
+def test_incomplete_graph_is_exempt_only_from_the_minimum_sizes(changes, expected_names):
+    graph, recent_graphs = replace(SERVED, history_complete=False, **changes), [GraphFigures(1, 0, 0, 0, 0, NEWS_HOUR)]
+    assert [text.split()[0] for text in list_deviations(SERVED, graph, recent_graphs)] == expected_names
+
+
 def test_hold_leaves_time_for_builds_and_never_makes_the_graph_stale():
     assert [get_max_published_age(Config(), seconds) for seconds in (60, 3600)] == [2.8 * 3600, 3600]
     assert get_max_published_age(parse_config({"serving": {"stale_after": "1h"}}), 60) == 0.7 * 3600

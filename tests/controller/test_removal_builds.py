@@ -1,5 +1,6 @@
 """Retractions and deletions reach the graph during a build, and while the history window is empty."""
 
+import shutil
 import signal
 
 import pytest
@@ -74,3 +75,17 @@ def test_deletion_keeps_the_served_events_that_retention_has_deleted(tmp_path):
         assert client.get_similar_items("tent").items == ["item-of-ana"]
         client.retract_events(first_offset=offset)
         wait_until(lambda: client.get_status()["event_count"] == 0, "a graph without the retracted events", 120)
+
+
+def test_rebuild_keeps_the_events_that_were_older_than_the_window_at_their_first_cut(tmp_path):
+    config = {"build": {"history_window": "32ms"}}
+    with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
+        client.send_events([event for user in ("ana", "bo", "cy") for event in create_events(user)], backfill=True)
+        wait_until(lambda: client.get_status()["version"], "the first version", 600)
+        client.delete_users(["bo"])
+        assert client.build()["event_count"] == 4
+        paths = list(cluster.data_directory.glob("worker-0/files/*-aggregates"))
+        for path in paths:
+            shutil.rmtree(path, ignore_errors=True)
+        client.delete_users(["cy"])
+        assert paths and client.build()["event_count"] == 2

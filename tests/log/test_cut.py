@@ -5,6 +5,7 @@ import time
 import pytest
 
 from coengage.cli.node_files import override_config
+from coengage.core.aggregates import RetentionRule
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.client import Range
@@ -69,6 +70,20 @@ async def test_history_window_never_starts_after_the_published_cut(log):
         config = override_config(log.config, build={"history_window": window})
         async with open_cut(config, log.etcd, log.leader_condition, published_offset) as cut:
             assert await read_cut(cut) == log.get_expected_rows(after_offset=after_offset)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_backdated_cut_has_the_window_of_the_published_cut(log, is_restored):
+    first_offset = await log.append_events(50)
+    await asyncio.sleep(0.5)
+    last_offset = await log.append_events(50)
+    time_ms = (await read_catalog(log.etcd)).event_segments[-1].acknowledged_at
+    await asyncio.sleep(0.5)
+    first_epoch, after_offset = (time_ms, last_offset) if is_restored else (time_ms + 99, first_offset)
+    rule = RetentionRule(time_ms + 100, {}, 1, first_epoch, after_offset=after_offset)
+    config = override_config(log.config, build={"history_window": "1ms"})
+    async with open_cut(config, log.etcd, log.leader_condition, last_offset, rule) as cut:
+        assert cut.is_backdated and await read_cut(cut) == log.get_expected_rows(after_offset=first_offset)
 
 
 async def test_controller_with_its_clock_ahead_expires_nothing(log, monkeypatch):

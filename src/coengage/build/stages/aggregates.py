@@ -247,7 +247,9 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
     del tables
     stored = _read_parts(store, inputs.stored_files, part, inputs.part_count)
     if (stored_offset := inputs.stored_offset) is not None:
-        stored = (_remove_outdated(events, stored_offset, rule.first_epoch, row_filter) for events in stored)
+        is_in_window = rule.after_offset is not None and stored_offset > rule.after_offset  # The cut is backdated.
+        first_epoch = 0 if is_in_window else rule.first_epoch
+        stored = (_remove_outdated(events, stored_offset, first_epoch, row_filter) for events in stored)
     events = merge_sets(list(stored), events)
     if rule.last_epoch is not None:
         epochs = np.minimum(events.entries.epochs, rule.last_epoch)

@@ -43,7 +43,8 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     """
     last_time_ms = max([cut.cut_time_ms, *(segment.acknowledged_at for segment in cut.event_segments)])
     last_epoch = last_time_ms // cut.epoch_ms if cut.epoch_ms else None
-    rule = RetentionRule(cut.cut_time_ms, cut.config.events.get_lifetimes(), cut.epoch_ms, cut.first_epoch, last_epoch)
+    lifetimes = cut.config.events.get_lifetimes()
+    rule = RetentionRule(cut.cut_time_ms, lifetimes, cut.epoch_ms, cut.first_epoch, last_epoch, cut.window.after_offset)
     if (
         previous is None
         or previous.rule.epoch_ms != rule.epoch_ms

@@ -18,7 +18,7 @@ from coengage.build.executors.dask_scheduler import BuildScheduler, CachedAttemp
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.tuning.planning import HoldoutCache
 from coengage.config import Config
-from coengage.core.aggregates import StoredAggregates
+from coengage.core.aggregates import RetentionRule, StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
@@ -270,8 +270,9 @@ class BuildRunner:
         await wait_for_merge_space(self._config, self._etcd, self._leadership.leader_condition)
         cut_clock_time = read_clock()
         deadline, graph_age = self._config.build.freshness_deadline, self._switch_driver.get_newest_age() or 0.0
-        condition, published_time_ms = self._leadership.leader_condition, graphs[-1].cut_time_ms if graphs else None
-        async with open_cut(self._config, self._etcd, condition, published_offset, published_time_ms) as cut:
+        condition = self._leadership.leader_condition
+        published_rule = await self._read_retention_rule(graphs[-1]) if graphs else None
+        async with open_cut(self._config, self._etcd, condition, published_offset, published_rule) as cut:
             if cut.is_backdated:
                 self._empty_cut_time, window = cut_clock_time, self._config.build.history_window
                 if not self._must_replace_graph(cut):
@@ -387,6 +388,10 @@ class BuildRunner:
         client, workers = self._scheduler.exchange.client, self._scheduler.get_responsive_workers()
         listings = dict(zip(workers, await asyncio.gather(*map(list_names, workers)), strict=True))
         return not all(await map_concurrently(may_have_copy, manifest.serving_files, len(workers) + 1))
+
+    async def _read_retention_rule(self, graph: GraphSummary) -> RetentionRule:
+        stored = await read_aggregates(self._etcd, graph.build_id)
+        return stored.rule if stored else RetentionRule(graph.cut_time_ms, {})
 
     async def _locate_aggregates(self, build_id: str, reason: str) -> StoredAggregates | None:
         if (stored := await read_aggregates(self._etcd, build_id)) is None:

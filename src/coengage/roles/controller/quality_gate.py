@@ -88,8 +88,10 @@ def list_deviations(
     min_served_sizes: Mapping[str, int] = {},
 ) -> list[str]:
     """Describe the figures in which `graph` is far from `served`. `min_served_sizes` bounds its inexact sizes."""
-    if served.event_count < MIN_SERVED_EVENTS or not (served.history_complete and graph.history_complete):
+    if served.event_count < MIN_SERVED_EVENTS or not served.history_complete:
         return []
+    if not graph.history_complete:  # It may lack any share of the old events.
+        min_served_sizes = dict.fromkeys(_SIZE_FIELDS, 0)
     baselines = exclude_rolled_back(recent_graphs, served)
     qualities = [*(figures.quality for figures in baselines if figures.is_baseline), graph.quality]
     overlaps = ((quality.list_overlap, quality.list_count) for quality in qualities)
