@@ -2,10 +2,12 @@
 
 import pytest
 
+from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Delete, Put
 from coengage.log.archive import claim
 from coengage.log.archive.archiver import Archiver
+from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import CLAIM_FILE_NAME, Archive
 from coengage.log.catalog import read_catalog
 from coengage.log.losses import encode_recovery
@@ -79,6 +81,22 @@ async def test_recovered_copy_never_takes_over_from_an_original_that_it_saw_runn
     assert "another copy" in await run_pass()
     assert "another copy" in await log.maintain_archive()
     assert await log.check_archived_files() == {"user"}
+
+
+async def test_copy_with_its_own_archive_forgets_that_of_a_running_original(log, tmp_path):
+    next_claim = await prepare_copy(log)
+    config = override_config(log.config, log={"archive": str(tmp_path)})
+    for name in (expected_names := await log.list_archived_names()):
+        await Archive(config).write_file(name, await log.archive.read_file(name))
+    leader = Archiver(config, log.etcd, log.leader_condition, log.clock)
+    await leader._adopt_location(await read_catalog(log.etcd))
+    for _ in range(2):  # An unchanged claim may be this cluster's own, after a return to snapshots.
+        with pytest.raises(UnavailableError, match="delete the copy"):
+            await leader._clean_old_locations()
+    await log.archive.write_file(CLAIM_FILE_NAME, next_claim)
+    await leader._clean_old_locations()
+    assert not (await read_archive_state(log.etcd)).old_locations
+    assert await log.list_archived_names() == expected_names
 
 
 async def test_damaged_claim_is_replaced(log):

@@ -1,6 +1,7 @@
 """An old log.merged_directory may be read-only, or in use by the node whose directories were copied."""
 
 import errno
+import shutil
 import tempfile
 from pathlib import Path
 
@@ -10,6 +11,8 @@ from coengage.cli.node_directories import check_merged_location, list_stray_path
 from coengage.config import parse_config
 from coengage.core.directory_owner import DirectoryOwner
 from coengage.core.identity import ClusterIdentity
+from tests.support.cluster_storage import StorageCluster
+from tests.support.waiting import wait_until
 
 
 def check_new_location(root):
@@ -48,3 +51,16 @@ def test_second_mount_of_the_old_directory_is_accepted(tmp_path, monkeypatch):
     monkeypatch.setattr(Path, "samefile", lambda *_: False)  # A FUSE or NFS mount has its own device number.
     assert not check_new_location(tmp_path)
     assert list(old.iterdir()) == [old / "segment"]
+
+
+def test_copy_does_not_start_with_the_merged_directory_of_its_original(tmp_path, request):
+    request.addfinalizer((sockets := tempfile.TemporaryDirectory(dir="/tmp")).cleanup)
+    config = {"log": {"merged_directory": str(tmp_path / "merged")}, "cluster": {"etcd_socket_directory": sockets.name}}
+    with StorageCluster(tmp_path / "original", 1, config) as original:
+        wait_until((original.get_data_directory(0) / "owner.json").exists, "the owner file", 60)
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    with pytest.raises(AssertionError, match="was copied from"), StorageCluster(tmp_path / "copy", 1, config):
+        pass
+    (tmp_path / "original").rename(tmp_path / "removed")  # That makes the copy a move.
+    with StorageCluster(tmp_path / "copy", 1, config) as moved:
+        assert moved.nodes[0].process.poll() is None

@@ -4,6 +4,7 @@ import errno
 import os
 from unittest.mock import AsyncMock, Mock
 
+from coengage.etcd.membership import read_members
 from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor
 from coengage.log.maintenance.garbage import GarbageCollector
@@ -11,6 +12,8 @@ from coengage.log.maintenance.listing import list_segment_files
 from coengage.roles.controller import graph_file_monitor
 from coengage.roles.storage import recovery
 from coengage.transport.files.store import FileStore
+from tests.support.cluster_storage import StorageCluster
+from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
 
 
@@ -73,3 +76,21 @@ async def test_unreadable_directory_may_hold_an_old_graph(tmp_path, monkeypatch)
 
 def test_unreadable_lost_and_found_directory_is_not_listed(tmp_path, monkeypatch):
     assert list_with_unreadable_directory(tmp_path, monkeypatch, "lost+found") == {}
+
+
+async def test_linked_directory_may_hold_any_segment_and_is_reported(tmp_path):
+    async def has_warning():
+        return any(str(link) in (node.warning or "") for node in (await read_members(log.etcd)).live)
+
+    (link := tmp_path / "storage-0/files/merged").parent.mkdir(parents=True)
+    (volume := tmp_path / "volume").mkdir()
+    link.symlink_to(volume)
+    with StorageCluster(tmp_path, 1) as cluster:
+        (volume / "unrelated").touch()
+        async with open_log(cluster.config) as log:
+            listings = await list_segment_files(log.files, log.addresses, 10**6)
+            catalog = await GarbageCollector(log.etcd, log.files, ()).collect_garbage(listings)
+            monitor = ErasureMonitor(log.config, log.etcd, log.files, log.leader_condition)
+            assert listings and monitor._has_replaced_files(catalog, listings)
+            await wait_until_async(has_warning, "the warning")
+    assert (volume / "unrelated").exists()

@@ -13,6 +13,7 @@ import structlog
 from coengage.cli.directory_history import track_original_directory
 from coengage.cli.node_directories import (
     check_merged_location,
+    check_unshared_segments,
     get_merged_directory,
     list_stored_names,
     list_stray_paths,
@@ -126,8 +127,10 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
                 owner=owner.storage_nodes[owner.storage_index or 0],
             )
             await _watch_peers(config, lambda _: True)
-    check_merged_location(config, owner)
     process_membership.original_directory = track_original_directory(directory, process_membership.identity, own_index)
+    if process_membership.original_directory:
+        check_unshared_segments(config, Path(process_membership.original_directory))
+    check_merged_location(config, owner)
     async with create_task_group() as tasks:
         tasks.create_task(run_node(config))
         tasks.create_task(_watch_original_directory(directory, own_index))

@@ -17,7 +17,7 @@ from coengage.core.directory_owner import (
     read_owner,
     write_owner,
 )
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import TEMPORARY_SUFFIX, sync_directory
 from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
@@ -80,6 +80,17 @@ def _is_separate(old_directory: Path, directory: Path) -> bool:
         return not _share_files(directory, old_directory)
     except OSError as error:  # A read-only `old_directory` fails only the second probe.
         return Path(error.filename or "").parent == old_directory.absolute()
+
+
+def check_unshared_segments(config: Config, original_directory: Path) -> None:
+    """Raise InvalidInputError if a copied node has its original's merged directory, whose segments it would delete."""
+    with contextlib.suppress(OSError, CorruptFileError):
+        directory, owner = get_merged_directory(config), read_owner(original_directory)
+        if directory and owner and owner.merged_directory and _share_files(directory, Path(owner.merged_directory)):
+            raise InvalidInputError(
+                f"this node was copied from {original_directory}, which also uses {directory}: give the copy its own "
+                f"copy of log.merged_directory. If the node has moved, rename or delete {original_directory}"
+            )
 
 
 def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:

@@ -30,6 +30,7 @@ class _PossibleLoss(msgspec.Struct):
     """A recovery's record, or the same fields of a Loss."""
 
     first_offset: int = 0
+    original_directories: tuple[str, ...] = ()  # Of the remaining nodes that were copies. See ProcessMembership.
     format_version: Literal[1] = 1
 
 
@@ -42,11 +43,17 @@ def encode_loss(segment: Segment, outputs: Sequence[Segment] = ()) -> list[Opera
     return [Delete(GIVE_UP_PREFIX + segment.name), *(writes if loss.row_count else ())]
 
 
-async def encode_recovery(etcd: EtcdClient) -> Put:
+async def encode_recovery(etcd: EtcdClient, original_directories: tuple[str, ...] = ()) -> Put:
     """Return the record that a recovery has lost any commits after the newest one in `etcd`."""
     counter = await etcd.get(COMMIT_COUNTER_KEY)
-    loss = _PossibleLoss((counter.mod_revision if counter else 0) + 1)
+    loss = _PossibleLoss((counter.mod_revision if counter else 0) + 1, original_directories)
     return Put(RECOVERIES_PREFIX + secrets.token_hex(8), msgspec.json.encode(loss))
+
+
+async def read_recovered_originals(etcd: EtcdClient) -> set[str]:
+    """Return the `original_directories` of all recoveries."""
+    items = (await etcd.range(RECOVERIES_PREFIX, prefix=True)).items
+    return {path for item in items for path in msgspec.json.decode(item.value, type=_PossibleLoss).original_directories}
 
 
 async def read_loss_offsets(etcd: EtcdClient) -> dict[str, int]:

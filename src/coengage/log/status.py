@@ -14,6 +14,7 @@ from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import NEWEST_DELETION_KEY, Catalog, count_segments, read_catalog
 from coengage.log.forecast import LogForecast, LogGrowth, forecast_limit
+from coengage.log.losses import read_recovered_originals
 from coengage.log.records import RecordType
 from coengage.log.segment import WRITTEN_DIRECTORY
 from coengage.transport.files.client import FileClient
@@ -105,8 +106,9 @@ async def read_storage_health(files: FileClient, timeouts: Mapping[str, float]) 
     return dict(zip(timeouts, await asyncio.gather(*map(read_health, timeouts)), strict=True))
 
 
-async def read_original_directories(config: Config) -> tuple[str, ...]:
-    """Return the storage nodes' `original_directory`, or nothing unless most of those that answer have one."""
+async def read_original_directories(config: Config, etcd: EtcdClient) -> tuple[str, ...]:
+    """Return the storage nodes' `original_directory`, if most that answer have one, or a recovery continued from it."""
+    recovered_originals = await read_recovered_originals(etcd)
     directories: list[str] = []
     async with FileClient(config) as files:
         timeouts = ({address: _COPY_CHECK_TIMEOUT} for address in config.cluster.storage_nodes)
@@ -114,13 +116,14 @@ async def read_original_directories(config: Config) -> tuple[str, ...]:
         try:
             for read in asyncio.as_completed(reads):
                 directories += [health.original_directory for health in (await read).values() if health]
-                if directories.count("") >= config.cluster.majority:
+                if directories.count("") >= config.cluster.majority and not recovered_originals:
                     break
         finally:
             await cancel_tasks(*reads)
     if not directories:
         raise UnavailableError("no storage node answers")
-    return tuple(sorted(filter(None, directories))) if 2 * directories.count("") < len(directories) else ()
+    is_copy = 2 * directories.count("") < len(directories) or not recovered_originals.isdisjoint(directories)
+    return tuple(sorted(filter(None, directories))) if is_copy else ()
 
 
 def combine_log_status(health: Mapping[str, StorageHealth | None], stored: LogStatus | None) -> LogStatus | None:

@@ -75,6 +75,7 @@ class Archiver:
         self._checkpoint: Checkpoint | None = None
         self._checkpoint_error: str | None = None
         self._relocation_error: str | None = None
+        self._old_location_claims: dict[str, tuple[str, int]] = {}
         self._checkpoint_retry_time = 0.0
         self._archive = Archive(config)
         self._claim = ArchiveClaim(config, self._archive, etcd, leader_condition)
@@ -124,7 +125,8 @@ class Archiver:
         return bool(state.location or state.old_locations or state.checkpoint or state.dirty_directories)
 
     async def _clean_old_locations(self) -> None:
-        await clean_old_locations(self._config, await read_archive_state(self._etcd, self._leader_condition))
+        state = await read_archive_state(self._etcd, self._leader_condition)
+        await clean_old_locations(self._config, state, self._old_location_claims)
 
     async def _adopt_location(self, catalog: Catalog) -> None:
         state = await read_archive_state(self._etcd, self._leader_condition)

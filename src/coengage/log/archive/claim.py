@@ -78,7 +78,7 @@ class ArchiveClaim:
 
     async def _read_original_directories(self) -> tuple[str, ...]:
         if self._original_directories is None or self._original_directories:
-            self._original_directories = await read_original_directories(self._config)
+            self._original_directories = await read_original_directories(self._config, self._etcd)
         return self._original_directories
 
     async def _check_takeover(self, claim: _Claim) -> None:
@@ -103,9 +103,10 @@ class ArchiveClaim:
         )
 
 
-async def has_foreign_claim(archive: Archive, etcd: EtcdClient) -> bool:
+async def read_foreign_claim(archive: Archive, etcd: EtcdClient) -> tuple[str, int] | None:
+    """Return the key and version of a claim that is ahead of `etcd`."""
     claim = await _read_claim(archive)
-    return claim is not None and await _is_foreign(claim, etcd)
+    return (claim.key, claim.version) if claim and await _is_foreign(claim, etcd) else None
 
 
 async def _is_foreign(claim: _Claim, etcd: EtcdClient) -> bool:

@@ -9,7 +9,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX
 from coengage.etcd.client import EtcdClient
 from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
-from coengage.log.archive.claim import has_foreign_claim
+from coengage.log.archive.claim import read_foreign_claim
 from coengage.log.archive.state import ArchiveState
 from coengage.log.archive.store import Archive
 from coengage.log.segment import BUNDLE_PREFIX
@@ -38,12 +38,15 @@ async def record_location(config: Config, state: ArchiveState) -> None:
     await state.commit_changes()
 
 
-async def clean_old_locations(config: Config, state: ArchiveState) -> None:
-    """Forget each one that holds no events of this cluster. Raise UnavailableError if one remains."""
+async def clean_old_locations(config: Config, state: ArchiveState, first_claims: dict[str, tuple[str, int]]) -> None:
+    """Forget each one that holds no events of this cluster. Raise UnavailableError if one remains.
+
+    `first_claims` keeps the first foreign claim of each location between calls.
+    """
     cause = None
     for location, change_time in list(state.old_locations.items()):
         try:
-            if await _has_old_bundles(config, location, state.etcd):
+            if await _has_old_bundles(config, location, state.etcd, first_claims):
                 cause = (
                     f"deleted users are not erased from the previous log.archive: delete the copy at {location}, "
                     "unless another cluster uses it"
@@ -59,7 +62,9 @@ async def clean_old_locations(config: Config, state: ArchiveState) -> None:
         raise UnavailableError(cause)
 
 
-async def _has_old_bundles(config: Config, location: str, etcd: EtcdClient) -> bool:
+async def _has_old_bundles(
+    config: Config, location: str, etcd: EtcdClient, first_claims: dict[str, tuple[str, int]]
+) -> bool:
     """Also delete the checkpoints, which are caches. A bundle may be the only intact copy of its events."""
     url = config.log.archive or ""
     if url.startswith("s3://") and location.startswith("s3://") and urlsplit(url).query == urlsplit(location).query:
@@ -71,8 +76,8 @@ async def _has_old_bundles(config: Config, location: str, etcd: EtcdClient) -> b
     if not names or (url and await _is_same_location(Archive(config), old_archive)):
         return False
     await old_archive.check_owner(await etcd.read_cluster_id())
-    if await has_foreign_claim(old_archive, etcd):
-        return True
+    if claim := await read_foreign_claim(old_archive, etcd):  # Only a renewal proves that another cluster uses it.
+        return first_claims.setdefault(location, claim) == claim
     for name in names:
         if name.startswith(CHECKPOINT_PREFIX):
             await old_archive.delete_directory(name)

@@ -56,7 +56,7 @@ async def back_up_log(
         loss_offsets = await read_loss_offsets(etcd)
         _check_no_lost_writes(previous := _read_own_manifest(location, cluster_id), loss_offsets)
         await check_no_restore(etcd)
-        original_directories = await read_original_directories(config)
+        original_directories = await read_original_directories(config, etcd)
         _check_same_copy(previous, original_directories)
         if await _predates_backup(etcd, previous) or not await has_backup_writes(
             config, etcd, files, location, previous

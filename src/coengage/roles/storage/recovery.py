@@ -13,6 +13,7 @@ from coengage.etcd.cluster_record import CLUSTER_ID_KEY
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.losses import encode_loss, encode_recovery
 from coengage.log.maintenance.listing import list_segment_files
+from coengage.log.status import read_storage_health
 from coengage.publication.records import PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
 from coengage.roles.storage.admission import Observation, can_recover, find_awaited_nodes
@@ -21,6 +22,7 @@ from coengage.transport.files.client import FileClient
 
 SKIPPED_VERSION_COUNT = 1_000_000  # Per recovery. One version a minute takes almost two years to use them.
 _MAX_CLOCK_DIFFERENCE_MS = 120_000  # A recovery waits for as long as the clocks differ.
+_HEALTH_TIMEOUT = 10.0
 
 logger = structlog.get_logger(__name__)
 
@@ -72,6 +74,8 @@ async def prepare_recovery(
     async with FileClient(config) as files:
         listings = await list_segment_files(files, addresses, len(catalog.segments))
         now = await read_recovery_time(config, files)
+        health = await read_storage_health(files, dict.fromkeys(addresses, _HEALTH_TIMEOUT))
+    original_paths = tuple(node.original_directory for node in health.values() if node and node.original_directory)
     if len(listings) < len(addresses):
         raise UnavailableError(f"only {len(listings)} of the {len(addresses)} remaining storage nodes list their files")
     for segment in catalog.segments:
@@ -89,4 +93,4 @@ async def prepare_recovery(
         writes.append(Put(CLUSTER_ID_KEY, cluster_id.value))
     # If the later clock is wrong, the true time must reach the version before a client sees it.
     await asyncio.sleep((now.latest_ms - now.earliest_ms) / 1000)
-    return [*writes, await encode_recovery(etcd), MARK_CHANGED]
+    return [*writes, await encode_recovery(etcd, original_paths), MARK_CHANGED]

@@ -41,9 +41,13 @@ def _map_verified_arrays(path: Path, checksum: str, _file_identity: object) -> A
 
 
 def _walk_directories(root: Path) -> Iterator[tuple[str, list[str] | None]]:
-    """Yield each directory's path and file names, children first. The names are None if it is unreadable."""
+    """Yield each directory's path and file names, children first. The names are None if it is unreadable.
+
+    So is a symbolic link below `root`: its target may have others' files, which would be deleted as garbage.
+    """
     errors: list[OSError] = []
-    for directory, _, file_names in os.walk(root, topdown=False, onerror=errors.append):
+    for directory, child_names, file_names in os.walk(root, topdown=False, onerror=errors.append):
+        yield from ((f"{directory}/{name}", None) for name in child_names if Path(directory, name).is_symlink())
         yield directory, file_names
     for error in errors:
         if error.errno not in (errno.ENOENT, errno.ENOTDIR) and Path(error.filename).name != "lost+found":
