@@ -10,6 +10,7 @@ Found by an independent model-run test of the core (core3-2).
 added at most one user and one item, so the gate subtracts their number before it checks for halving.
 
 **Cost.** With many unused events, the gate misses a loss of users or items in that one build. Release 0.4.0 has no counts by type,
-so with any unused type it then misses a loss of events too. The other checks apply.
+so with any unused type it then misses a loss of events too. The other checks apply. That is open, with an expected failure:
+the earlier release's summary doesn't say how many nodes have a used event.
 
 **Test.** tests/controller/test_event_type_rules.py.

@@ -12,6 +12,7 @@ them, but a build discarded aggregates that exceed the log, which repairs states
 which is older than the last published cut.
 
 **Cost.** After a retraction that may cover those events, or the loss of the aggregates and the checkpoint, the graph still has only what the log has.
+That is open, with an expected failure. Those events have no other copy then, and a build that fails would keep the deleted or retracted ones.
 
 **Test.** `test_deletion_keeps_the_served_events_that_retention_has_deleted` in tests/controller/test_removal_builds.py.
 

@@ -10,7 +10,7 @@ status listed no problem.
 **Fix.** Every server downloads that sample in the background when it loads a version, and deletes it with that version's files. The
 `quality` stage reads it from the servers if no worker has it.
 
-**Cost.** Up to 850 kB of disk per version on each server. A server makes one attempt per load.
+**Cost.** Up to 850 kB of disk per version on each server. A failed download is repeated every 30 s.
 
 **Test.** tests/controller/test_lost_list_sample.py.
 

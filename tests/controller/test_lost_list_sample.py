@@ -1,5 +1,10 @@
 """The quality gate compares a graph with the served one, although the workers have lost that one's sample."""
 
+from unittest.mock import AsyncMock, Mock
+
+from coengage.core.errors import UnavailableError
+from coengage.core.files import describe_file
+from coengage.roles.server.versions import files
 from tests.controller.test_quality_gate import client, cluster, wait_for_hold  # noqa: F401
 from tests.support.waiting import wait_until
 
@@ -17,3 +22,11 @@ def test_graph_is_held_after_the_workers_lose_the_served_sample(cluster, client)
     later_offset = client.send_events(events[:1]).offset
     wait_until(has_later_graph, f"a held or published graph with {later_offset=}", 180)
     assert paths and client.get_status()["log_offset"] < offset
+
+
+async def test_server_repeats_a_failed_download_of_the_sample(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "_SAMPLE_RETRY_INTERVAL", 0)
+    download = AsyncMock(side_effect=[UnavailableError("timeout"), OSError("full disk"), None])
+    version_files = files.VersionFiles(tmp_path, Mock(download=download), "server", list)
+    await version_files.fetch_list_sample(Mock(models=Mock(list_sample=describe_file("sample", [b"data"]))), [])
+    assert download.await_count == 3

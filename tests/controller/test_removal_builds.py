@@ -17,6 +17,13 @@ def create_events(user):
     return [{"user_id": user, "item_id": item} for item in ("tent", f"item-of-{user}")]
 
 
+def delete_aggregates(cluster):
+    paths = list(cluster.data_directory.glob("worker-0/files/*-aggregates"))
+    assert paths
+    for path in paths:
+        shutil.rmtree(path, ignore_errors=True)
+
+
 def test_running_build_does_not_publish_retracted_events(tmp_path):
     def get_status():
         return client.get_status()["build"]
@@ -84,8 +91,18 @@ def test_rebuild_keeps_the_events_that_were_older_than_the_window_at_their_first
         wait_until(lambda: client.get_status()["version"], "the first version", 600)
         client.delete_users(["bo"])
         assert client.build()["event_count"] == 4
-        paths = list(cluster.data_directory.glob("worker-0/files/*-aggregates"))
-        for path in paths:
-            shutil.rmtree(path, ignore_errors=True)
+        delete_aggregates(cluster)
         client.delete_users(["cy"])
-        assert paths and client.build()["event_count"] == 2
+        assert client.build()["event_count"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="core4-1: log.retention deletes a backdated window")
+def test_deletion_keeps_the_expired_served_events_after_the_loss_of_the_aggregates(tmp_path):
+    config = {"build": {"history_window": "1s"}, "log": {"retention": "20s"}, "serving": {"pool_window": "20s"}}
+    with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
+        client.send_events(create_events("ana") + create_events("bo"), backfill=True)
+        wait_until(lambda: client.get_status()["version"], "the first version", 600)
+        wait_until(lambda: not cluster.run_command("export-user", "ana")["events"], "the effect of log.retention", 120)
+        delete_aggregates(cluster)
+        client.delete_users(["bo"])
+        assert client.build()["event_count"] == 2

@@ -26,6 +26,7 @@ from coengage.transport.files.client import FileClient
 CONCURRENT_DOWNLOADS = 8
 MODIFICATION_CHECK_INTERVAL = 2.0
 _FILES_PER_INTERVAL = 50  # A version with more files is checked less often.
+_SAMPLE_RETRY_INTERVAL = 30.0
 
 logger = structlog.get_logger(__name__)
 
@@ -66,11 +67,13 @@ class VersionFiles:
 
     async def fetch_list_sample(self, manifest: Manifest, peers: Sequence[str]) -> None:
         """Keep a copy for the quality gate, in case the workers lose theirs. Serving doesn't need it."""
-        if manifest.models and (file := manifest.models.list_sample):
+        while manifest.models and (file := manifest.models.list_sample):
             with contextlib.suppress(CoengageError, OSError):
                 async with get_path_lock(path := self.directory / file.name):
                     if not await asyncio.to_thread(_is_intact, path, file):
                         await self._client.download(replace(file, addresses=(*file.addresses, *peers)), path, sync=True)
+                return
+            await asyncio.sleep(_SAMPLE_RETRY_INTERVAL)
 
     async def restore_files(self, files: Sequence[FileReference], image_path: Path) -> NoReturn:
         """Rewrite each of `files` from their image whenever it is deleted or modified, for peers and restarts."""
