@@ -73,6 +73,10 @@ class MemoryLimit:
         fields = dict(map(str.split, (self._directory / "memory.stat").read_text().splitlines()))
         return (int(fields["total_rss"]) + int(fields["total_shmem"]) + self._earlier_bytes) >> 20
 
+    def read_kill_count(self):
+        """This includes the kernel compiler, which is not in `processes`."""
+        return int(dict(map(str.split, (self._directory / "memory.oom_control").read_text().splitlines()))["oom_kill"])
+
     def close(self):
         wait_until(lambda: not (self._directory / "cgroup.procs").read_text(), "an empty cgroup")
         self._directory.rmdir()
@@ -102,10 +106,12 @@ def wait_for_offset(endpoints, offset, timeout):
     wait_until(lambda: (read_json(endpoints[0], "/v1/status").get("log_offset") or 0) >= offset, "a build", timeout)
     version = read_json(endpoints[0], "/v1/status")["version"]
 
-    def is_served():
-        return all(read_json(url, "/v1/recommendations", user_id="a").get("version", 0) >= version for url in endpoints)
+    def is_served(url):
+        """A server without the version forwards reads, but is not ready."""
+        has_version = read_json(url, "/v1/recommendations", user_id="a").get("version", 0) >= version
+        return has_version and read_json(url, "/readyz")["status"] == "ok"
 
-    wait_until(is_served, f"{version=}", timeout)
+    wait_until(lambda: all(map(is_served, endpoints)), f"{version=}", timeout)
     return version
 
 
@@ -198,6 +204,7 @@ def main(minutes, limit_mib):
             is_growing = len(samples) >= PERIOD_COUNT and print_memory(samples)
             print(f"Problems after degraded probes: {dict(causes)}")
         exit_count = sum(not process.is_running() for limit in limits for process in limit.processes)
+        exit_count += sum(limit.read_kill_count() for limit in limits)
     earlier = [sample.is_degraded for sample in samples if sample.time < peak_time]
     later = [sample.is_degraded for sample in samples if sample.time > recovery_time]
     print(f"Degraded probes: {sum(earlier)} of {len(earlier)} before the peak, {sum(later)} of {len(later)} after it")

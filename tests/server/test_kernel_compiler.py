@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from benchmarks.support.cluster_setup import list_processes
 from coengage import Client
 from coengage.roles.server import kernel_compiler
@@ -29,6 +31,13 @@ def test_cold_kernel_cache_does_not_enlarge_a_server(tmp_path, monkeypatch):
     monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path / "kernels"))
     cold_bytes, warm_bytes = (measure_private_bytes(tmp_path / name) for name in ("cold", "warm"))
     assert cold_bytes < warm_bytes + (200 << 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory4-2: each process compiles an unwritable cache")
+def test_compiler_also_runs_with_an_unwritable_cache():
+    script = f"import {kernel_compiler.__name__} as compiler; print(compiler.can_fill_kernel_cache())"
+    environment = os.environ | {"NUMBA_CACHE_DIR": f"{os.devnull}/kernels"}
+    assert subprocess.check_output([sys.executable, "-c", script], env=environment) == b"True\n"
 
 
 def test_compiler_exits_with_its_parent(tmp_path):

@@ -54,7 +54,7 @@ async def load_second_version(server, set_memory, monkeypatch):
         current, pending = (
             Mock(version=version, assignments={"server-0": 0}, graph=Mock(shard_count=1)) for version in (1, 2)
         )
-        publication = Mock(current=current, pending=pending, previous=None, get_records=list)
+        publication = Mock(current=current, pending=pending, previous=None, get_records=list, unloading_servers=())
         host.set_routes = Mock()
         versions.apply_snapshot(Mock(publication=publication, get_servers=dict))
         server.feed._resources.memory.load_interrupters.append(versions.interrupt_loads)

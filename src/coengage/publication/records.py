@@ -59,6 +59,7 @@ class PublicationState(msgspec.Struct, frozen=True, rename={"pending": "candidat
     rejection: str | None = None  # Why the settled proposal was not published.
     ages: dict[str, float] = {}  # Build ID -> seconds since its cut, at this write.
     switch_time: float = 0.0  # While `switching`, the Unix time at which busy servers acknowledge. Only a hint.
+    unloading_servers: tuple[str, ...] = ()  # They unload `current`, because `pending` doesn't fit beside it.
 
     def get_records(self) -> list[VersionRecord]:
         """Return the versions whose files must be kept."""
@@ -72,6 +73,8 @@ class ShardLoadState(msgspec.Struct, frozen=True):
     phase: Literal["loading", "mapped", "ready"] = "loading"
     error: str | None = None  # The cause of the last failed attempt, until one succeeds.
     malformed: bool = False  # The files match their checksums, but fail validation.
+    # If the version would fit without the current one: the number of peers that read the current one's activities here.
+    unload_cost: int | None = None
 
 
 class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings"}):

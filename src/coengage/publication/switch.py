@@ -6,6 +6,7 @@ observed snapshot, never from a write's reply, so a write that is lost or applie
 See journal/version-switch.md.
 """
 
+from collections import Counter
 from collections.abc import Collection, Hashable
 from dataclasses import dataclass
 
@@ -114,10 +115,15 @@ class SwitchStateMachine:
     def _group_load_states(self, record: VersionRecord) -> list[list[ShardLoadState]]:
         """Return the load_states of each shard's servers."""
         groups: list[list[ShardLoadState]] = [[] for _ in range(record.graph.shard_count)]
-        for name, report in self._servers.items():
-            shard = record.assignments[name]
-            groups[shard].append(report.load_states.get(record.version) or ShardLoadState(shard))
+        for name, load_state in self._get_load_states(record).items():
+            groups[record.assignments[name]].append(load_state)
         return groups
+
+    def _get_load_states(self, record: VersionRecord) -> dict[str, ShardLoadState]:
+        return {
+            name: report.load_states.get(record.version) or ShardLoadState(record.assignments[name])
+            for name, report in self._servers.items()
+        }
 
     def _detect_lost_shard(self, publication: PublicationState) -> bool:
         current = publication.current
@@ -170,7 +176,9 @@ class SwitchStateMachine:
             return _settle_proposal(publication, proposal, rejection)
         if not self._covers_all_shards(groups):
             # An announcement is never withdrawn, because its acknowledgements would remain.
-            return self._propose_graph(publication, graph) if publication.switching else publication
+            if publication.switching:
+                return self._propose_graph(publication, graph)
+            return self._select_unloading_servers(publication, pending)
         if not publication.switching:
             return replace(publication, switching=self._should_announce(pending.version, groups))
         if not self._have_leases_ended(pending.version):
@@ -184,7 +192,30 @@ class SwitchStateMachine:
         template = previous if previous and previous.graph == graph else publication.current
         assignments = balance_assignments(template.assignments if template else {}, self._servers, graph.shard_count)
         pending = VersionRecord(publication.last_version + 1, graph, assignments, self.retraction_offset)
-        return replace(publication, pending=pending, switching=False, last_version=pending.version)
+        return replace(_drop_pending(publication), pending=pending, last_version=pending.version)
+
+    def _select_unloading_servers(self, publication: PublicationState, pending: VersionRecord) -> PublicationState:
+        """For each shard of `pending` that no server can load, select one whose current shard has another replica."""
+        if publication.current is None:
+            return publication
+        names, current_states = publication.unloading_servers, self._get_load_states(publication.current)
+        pending_states = self._get_load_states(pending)
+        for shard in sorted({state.shard for state in pending_states.values() if state.unload_cost is not None}):
+            group = {name: state for name, state in pending_states.items() if state.shard == shard}
+            ready_shards = {  # A server that has not reacted to `pending` may be paused.
+                name: state.shard
+                for name, state in current_states.items()
+                if state.phase == "ready" and name not in names and pending.version in self._servers[name].load_states
+            }
+            replica_counts = Counter(ready_shards.values())
+            candidates = [
+                (state.unload_cost, name)
+                for name, state in group.items()
+                if state.unload_cost is not None and name in ready_shards and replica_counts[ready_shards[name]] > 1
+            ]
+            if candidates and all(state.error and name not in names for name, state in group.items()):
+                names += (min(candidates)[1],)
+        return replace(publication, unloading_servers=names)
 
     def _find_rejection(self, version: int, groups: list[list[ShardLoadState]]) -> str | None:
         if self._measure_duration("pending", version) >= LOAD_TIMEOUT:
@@ -223,7 +254,7 @@ class SwitchStateMachine:
 
 
 def _drop_pending(publication: PublicationState) -> PublicationState:
-    return replace(publication, pending=None, switching=False)
+    return replace(publication, pending=None, switching=False, unloading_servers=())
 
 
 def _settle_proposal(

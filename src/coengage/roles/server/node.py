@@ -95,6 +95,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer, allocator)
         memory.reclaimers += [reconciler.release_standby, allocator.finish_releases]
         memory.load_interrupters.append(reconciler.interrupt_loads)
+        host.is_current_version_displaced = reconciler.is_current_version_displaced
         degradation = DegradationMonitor(lambda: host.get_feed(serving_state.read().version))
         retriever = Retriever(config, node_state, host.versions, shards, reconciler.confirm)
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES, degradation.get_cause)

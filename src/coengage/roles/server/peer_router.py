@@ -15,7 +15,8 @@ from coengage.roles.server.retriever import Retriever
 
 
 async def _answer_probe(retriever: Retriever) -> None:
-    pass
+    if retriever.lacks_memory():  # The prober may have seen the switch to this server's version first.
+        await retriever.confirm_snapshot(None)
 
 
 async def _answer_batch(retriever: Retriever, request: HttpRequest) -> Content:
@@ -44,8 +45,9 @@ class PeerRouter:
         return Admission(MAX_BODY_BYTES, is_read=True)
 
     def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
-        if self._retriever.is_lagging():
-            raise HttpError(LAGGING_STATUS, "this server lags behind the log too")
+        needs_confirmation = request.path == PROBE_PATH and self._retriever.lacks_memory()
+        if self._retriever.should_forward_reads() and not needs_confirmation:
+            raise HttpError(LAGGING_STATUS, "this server forwards its reads too")
         connection.stream_response(sequence, request, self._reads.answer_read(_PEER_ROUTES.get_route(request), request))
 
     def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:

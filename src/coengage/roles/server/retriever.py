@@ -36,10 +36,13 @@ class Retriever:
         self.versions = versions
         self._confirm_version = confirm_version
 
-    def is_lagging(self) -> bool:
-        """Return whether this server has a version, and may have missed hides and deletions in the log."""
-        loaded = self.versions.get(self.serving_state.read().version)
-        return loaded is not None and loaded.is_lagging()
+    def lacks_memory(self) -> bool:
+        return self.serving_state.read().lacks_memory
+
+    def should_forward_reads(self) -> bool:
+        """Return whether this server's version may have missed hides and deletions, or it has no memory for one."""
+        state = self.serving_state.read()
+        return loaded.is_lagging() if (loaded := self.versions.get(state.version)) else state.lacks_memory
 
     def get_snapshot(self, min_version: int | None) -> "ServingSnapshot | None":
         """Return the version for requests that have already arrived, or None if it must be confirmed first."""

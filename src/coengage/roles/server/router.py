@@ -99,14 +99,20 @@ class Router:
 
     async def _start_read(self, route: Route, request: HttpRequest) -> tuple[bytes, AsyncGenerator[bytes, None]]:
         """Return the first and the other chunks of the response, from a current server if this one lags."""
-        if self.retriever.is_lagging():
+        lacked_memory = self.retriever.lacks_memory()
+        if self.retriever.should_forward_reads():
             with contextlib.suppress(UnavailableError):
                 chunks = self.forwarder.forward_read(request, is_bulk=route.response_limit > 0)
                 first_chunk = await anext(chunks)
                 self.metrics.increment(Counter.FORWARDED_READS)
                 return first_chunk, chunks
         chunks = self.reads.answer_read(route, request)
-        return await anext(chunks), chunks
+        try:
+            return await anext(chunks), chunks
+        except UnavailableError:
+            if lacked_memory or not self.retriever.lacks_memory():
+                raise
+        return await self._start_read(route, request)  # The request has waited for a switch to a refused version.
 
     async def _answer_in_main_process(
         self, route: Route, request: HttpRequest, connection: HttpConnection

@@ -39,7 +39,7 @@ class Responder:
         self._waiting_counts: dict[int, int] = defaultdict(int)  # By shard.
 
     def answer_batch(self, batch: Batch) -> None:
-        if self._retriever.is_lagging():
+        if self._retriever.should_forward_reads():
             self.running_count += 1
             start_task(self._forward_batch(batch))
         else:
@@ -75,7 +75,7 @@ class Responder:
             if snapshot:
                 batch = self._refuse_misspelled_names(batch, snapshot.loaded.engine.shard.live.attributes)
             if batch.size == size:
-                self._answer_by_version(batch)
+                self._answer_by_version(batch, may_forward=False)
             elif batch.size:
                 await self._forward_requests(batch, min_version)
             return
@@ -83,7 +83,7 @@ class Responder:
         self._metrics.increment(Counter.FORWARDED_READS, batch.size)
         self._count_flags(result.degraded_count, batch.size * result.is_stale)
 
-    def _answer_by_version(self, batch: Batch) -> None:
+    def _answer_by_version(self, batch: Batch, may_forward: bool = True) -> None:
         """Answer together all requests that need no confirmation of the version, and the others by `min_version`."""
         newest_snapshot, waiting_values = None, []
         for value in batch.list_min_versions():
@@ -93,17 +93,20 @@ class Responder:
                 waiting_values.append(value)
         for value in waiting_values:
             # They wait in the background, so that an outage of etcd doesn't delay the requests that don't need it.
-            start_task(self._answer_after_confirmation(batch.select_min_versions([value]), value))
+            start_task(self._answer_after_confirmation(batch.select_min_versions([value]), value, may_forward))
         if newest_snapshot:
             if waiting_values:
                 batch = batch.select_min_versions(set(batch.list_min_versions()) - set(waiting_values))
             self._answer_from_snapshot(batch, newest_snapshot)
 
-    async def _answer_after_confirmation(self, batch: Batch, min_version: int) -> None:
+    async def _answer_after_confirmation(self, batch: Batch, min_version: int, may_forward: bool) -> None:
         try:
             snapshot = await self._retriever.confirm_snapshot(_decode_min_version(min_version))
         except Exception as error:
-            self._sender.refuse_requests(batch, convert_error(error))
+            if may_forward and self._retriever.lacks_memory():  # It has waited for a switch to a refused version.
+                await self._forward_requests(batch, min_version)
+            else:
+                self._sender.refuse_requests(batch, convert_error(error))
         else:
             self._answer_from_snapshot(batch, snapshot)
 

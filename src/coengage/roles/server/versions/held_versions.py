@@ -50,6 +50,9 @@ class VersionHost(Protocol):
     def record_refusal(self, version: int, build_id: str) -> None:
         """Record that `version` did not fit in memory."""
 
+    def estimate_unload_cost(self, current_version: int, manifest: Manifest, shard: int) -> int | None:
+        """Return `ShardLoadState.unload_cost` for a refused `shard` of `manifest`."""
+
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         """Replace the routes of all versions."""
 
@@ -64,6 +67,9 @@ class _HeldVersion:
     unload_time: float | None = None
     load_start_time: float = field(default_factory=read_clock)
     has_attempt: bool = False
+    manifest: Manifest | None = None
+    lacks_memory: bool = False  # From a refusal or a displacement until the version is ready.
+    is_displaced: bool = False  # It was unloaded while it was current. See `PublicationState.unloading_servers`.
     interruption: asyncio.Timeout | None = None  # Set while an attempt is neither ready nor being released.
     task: asyncio.Task[None] = field(init=False)
 
@@ -93,7 +99,21 @@ class HeldVersions:
         self._release_deadline = 0.0  # Until this `read_clock` time, a refused attempt may still hold memory.
 
     def get_load_states(self) -> dict[int, ShardLoadState]:
-        return {version: held.load_state for version, held in self._held.items()}
+        return {
+            version: ShardLoadState(held.load_state.shard) if held.is_displaced else held.load_state
+            for version, held in self._held.items()
+        }
+
+    def lacks_memory(self) -> bool:
+        """Return whether the current version is not ready for lack of memory."""
+        return bool((current := self._get_current_version()) and current.lacks_memory)
+
+    def is_current_version_displaced(self) -> bool:
+        return bool((current := self._get_current_version()) and current.is_displaced)
+
+    def _get_current_version(self) -> _HeldVersion | None:
+        current = self._snapshot.publication.current
+        return self._held.get(current.version) if current else None
 
     def get_graphs(self) -> dict[int, GraphSummary]:
         return {version: held.graph for version, held in self._held.items()}
@@ -104,14 +124,14 @@ class HeldVersions:
         for held in self._held.values():
             is_current, state = current and current.version == held.version, held.load_state
             timeout = SLOW_CURRENT_LOAD_SECONDS if is_current else SLOW_PENDING_LOAD_SECONDS
-            if state.phase != "ready" and not state.error and read_clock() - held.load_start_time > timeout:
+            is_loading = state.phase != "ready" and not state.error and not held.is_displaced
+            if is_loading and read_clock() - held.load_start_time > timeout:
                 return f"has not loaded version {held.version} within {timeout:g} s"
         return None
 
     def interrupt_loads(self) -> bool:
         """Fail the attempts to load a version beside the ready current one. Return whether memory may become free."""
-        current = self._snapshot.publication.current
-        served = self._held.get(current.version) if current else None
+        served = self._get_current_version()
         if served is None or served.load_state.phase != "ready":
             return False
         attempts = [held for held in self._held.values() if held.has_attempt and held.load_state.phase != "ready"]
@@ -123,7 +143,15 @@ class HeldVersions:
     def apply_snapshot(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
         self._start_assigned_versions()
+        if (current := self._get_current_version()) and self._name in snapshot.publication.unloading_servers:
+            self._displace_version(current)
         self._update_routes()
+
+    def _displace_version(self, current: _HeldVersion) -> None:
+        current.is_displaced = current.lacks_memory = True
+        for held in self._held.values():
+            if held.load_state.unload_cost is not None:  # Otherwise, REJECTION_TIMEOUT would limit the next attempt.
+                held.load_state = replace(held.load_state, error=None, unload_cost=None)
 
     def _start_assigned_versions(self) -> None:
         publication = self._snapshot.publication
@@ -138,14 +166,20 @@ class HeldVersions:
     def stop_unused_versions(self) -> None:
         publication = self._snapshot.publication
         used_versions = {record.version for record in (publication.current, publication.pending) if record}
-        for version in self._held.keys() - used_versions:
-            held = self._held[version]
+        for version, held in list(self._held.items()):
+            if version in used_versions and not held.is_displaced:
+                continue
             if held.unload_time is None:
                 held.unload_time = read_clock() + (UNLOAD_DELAY if held.load_state.phase == "ready" else 0)
-            if held.task.done():
+            if not held.task.done():
+                if read_clock() >= held.unload_time and not held.task.cancelling():
+                    held.task.cancel()
+            elif version not in used_versions:
                 del self._held[version]
-            elif read_clock() >= held.unload_time and not held.task.cancelling():
-                held.task.cancel()
+            elif self._name not in publication.unloading_servers:  # The pending version was dropped.
+                del self._held[version]
+                self.apply_snapshot(self._snapshot)
+                self._held[version].lacks_memory = True
 
     def _update_routes(self) -> None:
         reports = self._snapshot.get_servers().values()
@@ -173,12 +207,14 @@ class HeldVersions:
                 logger.warning(
                     "cannot load version", version=held.version, cause=cause, exc_info=not held.load_state.error
                 )
+                unload_cost = None
                 if was_refused := isinstance(error, MemoryShortageError):
+                    unload_cost, held.lacks_memory = self._estimate_unload_cost(held), True
                     self._host.record_refusal(held.version, held.graph.build_id)
                     self._release_deadline = read_clock() + _RELEASE_SECONDS
                 is_malformed = isinstance(error, MalformedGraphError)
                 self._set_load_state(
-                    held, ShardLoadState(held.load_state.shard, error=cause[:1000], malformed=is_malformed)
+                    held, ShardLoadState(held.load_state.shard, "loading", cause[:1000], is_malformed, unload_cost)
                 )
             finally:
                 # The attempt's traceback is in a reference cycle, and keeps its image and live state mapped.
@@ -189,6 +225,15 @@ class HeldVersions:
                     await self._allocator.finish_releases()
             await asyncio.sleep(retry_delay)
             retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
+
+    def _estimate_unload_cost(self, refused: _HeldVersion) -> int | None:
+        """Return None after a first refusal, and while a third version holds memory."""
+        current = self._get_current_version()
+        if current is None or current.graph == refused.graph or current.load_state.phase != "ready":
+            return None
+        if not refused.lacks_memory or refused.manifest is None or len(self._held) > 2:
+            return None
+        return self._host.estimate_unload_cost(current.version, refused.manifest, refused.load_state.shard)
 
     async def _run_attempt(self, held: _HeldVersion) -> None:
         try:
@@ -203,18 +248,26 @@ class HeldVersions:
             held.has_attempt, held.interruption = False, None
 
     def _is_loading_current_version(self, next_version: int) -> bool:
-        current = self._snapshot.publication.current
-        held = self._held.get(current.version) if current and current.version < next_version else None
-        return held is not None and held.load_state.phase != "ready" and not held.load_state.error
+        held = self._get_current_version()
+        if held is None or held.version >= next_version or held.is_displaced or held.load_state.phase == "ready":
+            return False
+        return held.lacks_memory or not held.load_state.error
+
+    async def _wait_for_unloads(self, held: _HeldVersion) -> None:
+        """Wait for the versions whose memory `held` needs, and for one that is about to become its standby."""
+        for other in list(self._held.values()):
+            is_unloading = other is not held and other.unload_time is not None and not other.task.done()
+            if is_unloading and (held.lacks_memory or other.graph == held.graph):
+                await asyncio.wait([other.task])
+        if held.lacks_memory:
+            await self._allocator.finish_releases()
 
     async def _load_version(self, held: _HeldVersion) -> None:
         deadline = read_clock() + _CURRENT_LOAD_TIMEOUT
         while self._is_loading_current_version(held.version) and read_clock() < deadline:
             await asyncio.sleep(0.05)
-        for other in list(self._held.values()):
-            if other is not held and other.graph == held.graph and other.unload_time is not None:
-                await asyncio.wait([other.task])  # It is about to become the standby.
-        manifest = await read_manifest(self._etcd, held.graph.build_id, with_export_files=False)
+        await self._wait_for_unloads(held)
+        held.manifest = manifest = await read_manifest(self._etcd, held.graph.build_id, with_export_files=False)
         shard = held.load_state.shard
         loaded = await self._loader.load_shard(
             manifest, shard, self._find_peers(held.graph, shard), held.retraction_bound
@@ -236,6 +289,7 @@ class HeldVersions:
                 await asyncio.sleep(0.02)
             await self._host.replay(held.version)
             held.disable_interruption()
+            held.lacks_memory = held.is_displaced
             self._set_load_state(held, ShardLoadState(loaded.shard, "ready"))
             logger.info("version is ready", version=held.version, shard=loaded.shard)
             await asyncio.shield(loaded.restoration)

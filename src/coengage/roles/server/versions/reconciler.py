@@ -104,6 +104,9 @@ class VersionReconciler:
     def interrupt_loads(self) -> bool:
         return self._versions.interrupt_loads()
 
+    def is_current_version_displaced(self) -> bool:
+        return self._versions.is_current_version_displaced()
+
     async def release_standby(self) -> None:
         await self._loader.release_standby()
 
@@ -174,7 +177,7 @@ class VersionReconciler:
     def _publish_state(self) -> None:
         """Update the request processes' state, and only then the report that acknowledges a switch."""
         load_states = self._versions.get_load_states()
-        state = ServingState()
+        state = ServingState(lacks_memory=self._versions.lacks_memory())
         if version := self._lease.get_serving_version(load_states):
             graph = self._versions.get_graphs()[version]
             cut_clock_time = self._cut_times[graph.build_id]

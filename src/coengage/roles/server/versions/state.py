@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from coengage.core.clock import read_clock
 
-_FIELDS = struct.Struct("<qddd")
+_FIELDS = struct.Struct("<qddd?7x")
 
 
 class ServingState(NamedTuple):
@@ -17,6 +17,7 @@ class ServingState(NamedTuple):
     lease_deadline: float = 0.0
     cut_clock_time: float = 0.0
     cut_unix_time: float = 0.0
+    lacks_memory: bool = False  # The cause of `version` being 0. Other servers then answer this server's reads.
 
     def has_lease(self) -> bool:
         return read_clock() < self.lease_deadline

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.manifest import Manifest
-from coengage.core.resources import MemoryShortageError
+from coengage.core.resources import LOADING_MARGIN, MemoryShortageError
 from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogTailer, Subscription
@@ -47,6 +47,10 @@ async def _wait_for_replay(feed: LiveFeed, is_done: Callable[[], bool]) -> str |
     return feed.account.refusal
 
 
+def _sum_image_bytes(manifest: Manifest, shard: int) -> int:
+    return sum(file.size for file in manifest.get_serving_files(shard))
+
+
 class VersionLoader:
     """Implements VersionHost."""
 
@@ -61,6 +65,7 @@ class VersionLoader:
         self.versions: dict[int, LoadedVersion] = {}
         self.refusal_time = -math.inf  # The last `read_clock` time at which a version did not fit.
         self.emptied_version = 0  # While it is loaded, another version of its graph keeps no live events.
+        self.is_current_version_displaced: Callable[[], bool] = lambda: False
         self._refused_version, self._refused_build_id = 0, ""
         self._config, self._request_processes, self._tailer = config, request_processes, tailer
         self._resources, self._allocator = resources, allocator
@@ -100,6 +105,18 @@ class VersionLoader:
     def record_refusal(self, version: int, build_id: str) -> None:
         self.refusal_time, self._refused_version, self._refused_build_id = read_clock(), version, build_id
 
+    def estimate_unload_cost(self, current_version: int, manifest: Manifest, shard: int) -> int | None:
+        if (feed := self.get_feed(current_version)) is None:
+            return None
+        current, memory = self.versions[current_version], self._resources.memory
+        memory.update_sample()
+        free_bytes = memory.available_bytes + self.get_shared_bytes() - feed.account.get_shared_bytes()
+        # The next live state is assumed to be as large as the current one without its event bytes.
+        free_bytes += feed.account.get_event_bytes() + _sum_image_bytes(current.manifest, current.shard)
+        if free_bytes < _sum_image_bytes(manifest, shard) + LOADING_MARGIN:
+            return None
+        return len(self._resources.activities.senders[current_version, current.shard].transports)
+
     def has_refused_next_graph(self, version: int) -> bool:
         """Return whether the last version that did not fit follows `version`, and has another graph."""
         loaded = self.versions.get(version)
@@ -109,7 +126,9 @@ class VersionLoader:
         loaded, image_path = self.versions[version], self._image_paths[version]
         live, feed = self._live_files[image_path], self._feeds[image_path]
         live.subscription.start_replay()
-        feed.account.can_refuse = lambda: min(self.versions, default=version) < version
+        feed.account.can_refuse = lambda: (
+            min(self.versions, default=version) < version or self.is_current_version_displaced()
+        )
         feed.resume(version)
         if image_path not in self._feed_tasks:
             self._feed_tasks[image_path] = self._tasks.create_task(live.subscription.run(feed.apply_chunk))
