@@ -286,6 +286,10 @@ class HeldVersions:
             await self._host.load(held.version, loaded.manifest, loaded.shard, loaded.image_path)
             self._set_load_state(held, replace(held.load_state, phase="mapped"))
             while self._is_awaiting_shards(held):
+                # The wait must count neither toward an earlier attempt's error, nor as a slow load.
+                if held.load_state.error:
+                    self._set_load_state(held, ShardLoadState(loaded.shard, "mapped"))
+                held.load_start_time = read_clock()
                 await asyncio.sleep(0.02)
             await self._host.replay(held.version)
             held.disable_interruption()
