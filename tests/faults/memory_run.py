@@ -115,7 +115,7 @@ def wait_for_offset(endpoints, offset, timeout):
     return version
 
 
-def run_phases(cluster, client, duration):
+def run_phases(cluster, client, duration, peak_user_count):
     """Return the times at which the peak starts, and from which no response should be degraded."""
     start_time, endpoints = time.monotonic(), cluster.endpoints[1:]
 
@@ -127,7 +127,7 @@ def run_phases(cluster, client, duration):
     sleep_until(0.3)
     cluster.signal_node(PAUSED_SERVER, signal.SIGCONT)
     sleep_until(0.4)
-    peak_start_time, offset, peak_end_time = time.monotonic(), send_peak(client, 600_000), time.monotonic()
+    peak_start_time, offset, peak_end_time = time.monotonic(), send_peak(client, peak_user_count), time.monotonic()
     wait_until(lambda: any(map(has_dropped_events, endpoints)), "a full live state")
     version = wait_for_offset(endpoints, offset, duration)
     print(f"{version=} has read the peak, {time.monotonic() - peak_end_time:.0f} s after its end")
@@ -143,7 +143,7 @@ def run_phases(cluster, client, duration):
     return peak_start_time, recovery_time
 
 
-def collect_samples(cluster, limits, duration, samples, causes):
+def collect_samples(cluster, limits, duration, peak_user_count, samples, causes):
     endpoints, busy_address = cluster.endpoints[1:], urlsplit(cluster.endpoints[BUSY_SERVER_INDEX])
     with Client(endpoints, timeout=300) as client:
         client.send_events(generate_group_events(0))
@@ -170,7 +170,7 @@ def collect_samples(cluster, limits, duration, samples, causes):
             time.sleep(0.5)
 
         with connection, repeat_in_threads(send_events, send_reads, record_sample):
-            times = run_phases(cluster, client, duration)
+            times = run_phases(cluster, client, duration, peak_user_count)
         print(f"Last version: {client.get_status()['version']}")
         return times
 
@@ -190,6 +190,7 @@ def print_memory(samples):
 @click.option("--limit-mib", default=1536)
 def main(minutes, limit_mib):
     samples, causes = [], Counter()
+    peak_user_count = max(600_000, 800_000 * limit_mib // 2048)
     with (
         contextlib.ExitStack() as stack,
         tempfile.TemporaryDirectory() as directory,
@@ -199,7 +200,7 @@ def main(minutes, limit_mib):
         nodes = cluster.get_nodes("server")
         limits = [stack.enter_context(contextlib.closing(MemoryLimit(node, limit_mib))) for node in nodes]
         try:
-            peak_time, recovery_time = collect_samples(cluster, limits, 60 * minutes, samples, causes)
+            peak_time, recovery_time = collect_samples(cluster, limits, 60 * minutes, peak_user_count, samples, causes)
         finally:
             is_growing = len(samples) >= PERIOD_COUNT and print_memory(samples)
             print(f"Problems after degraded probes: {dict(causes)}")
