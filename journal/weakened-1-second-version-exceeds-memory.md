@@ -18,7 +18,7 @@ We sampled each cgroup every 50 ms, with each process's private memory and the s
 
 **Wrong guess.** We suspected the buffers of requests and frames. The pages that a frame touches in the live state took far more.
 
-**What remains.** Beside the peak's graph, whose version took 597 MiB, later graphs of about 300 MiB were still refused. The server keeps serving complete
+**What remained,** and is [fixed for shards with replicas](weakened-1-large-graph-blocks-later-graphs.md). Beside the peak's graph, whose version took 597 MiB, later graphs of about 300 MiB were still refused. The server keeps serving complete
 responses, but its graph ages. Each of those graphs has about 87 MiB of item lists, because the default replication budget is at least 128 MiB and omits
 the item queues. We did not change that budget: a smaller one makes responses depend on other shards, and the run's servers get their limit only after they have reported their memory.
 
