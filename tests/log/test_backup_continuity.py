@@ -3,7 +3,7 @@
 import itertools
 import shutil
 import tempfile
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -11,6 +11,8 @@ from coengage.core.errors import InvalidInputError
 from coengage.log.backup import continuity
 from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.location import Location
+from coengage.log.maintenance.retention import Retention
+from coengage.log.reader import Window
 from coengage.log.retractions import EventRange
 from tests.log.test_attributes import upsert_items
 from tests.support.backups import back_up, read_backup_events
@@ -27,7 +29,7 @@ WRITES = {
 }
 
 
-@pytest.mark.parametrize(("record_type", "is_merged"), itertools.product(WRITES, [False, True]))
+@pytest.mark.parametrize(("record_type", "is_merged"), list(itertools.product(WRITES, [False, True])))
 async def test_backup_with_a_lost_write_is_kept(log, tmp_path, monkeypatch, record_type, is_merged):
     await WRITES[record_type](log, 1)
     await WRITES[record_type](log, 2)
@@ -66,6 +68,18 @@ async def test_backup_with_expired_events_is_replaced(log, tmp_path, monkeypatch
     with pytest.raises(InvalidInputError, match="choose a new destination"):
         await back_up(log, tmp_path)
     monkeypatch.setattr(continuity, "get_max_age", lambda _: -1)
+    assert not (await back_up(log, tmp_path)).files
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="copies4-5: only the current retention is known")
+async def test_backup_with_events_that_an_earlier_retention_deleted_is_replaced(log, tmp_path, monkeypatch):
+    await log.append_events(10)
+    await log.compact_log()
+    await back_up(log, tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(Retention, "read_window", AsyncMock(return_value=Window(1 << 60, 1 << 60)))
+        await log.compact_log(1 << 60)
+    assert not (await read_catalog(log.etcd)).event_segments
     assert not (await back_up(log, tmp_path)).files
 
 

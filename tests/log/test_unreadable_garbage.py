@@ -10,6 +10,7 @@ from coengage.log.maintenance.erasure_monitor import ErasureMonitor
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import list_segment_files
 from coengage.roles.controller import graph_file_monitor
+from coengage.roles.server.app import health
 from coengage.roles.storage import recovery
 from coengage.transport.files.store import FileStore
 from tests.support.cluster_storage import StorageCluster
@@ -80,7 +81,8 @@ def test_unreadable_lost_and_found_directory_is_not_listed(tmp_path, monkeypatch
 
 async def test_linked_directory_may_hold_any_segment_and_is_reported(tmp_path):
     async def has_warning():
-        return any(str(link) in (node.warning or "") for node in (await read_members(log.etcd)).live)
+        state = Mock(nodes=[], members=await read_members(log.etcd), list_names=lambda role, _: [f"{role}-0"])
+        return any(str(link) in str(problem) for problem in health._check_nodes(state))
 
     (link := tmp_path / "storage-0/files/merged").parent.mkdir(parents=True)
     (volume := tmp_path / "volume").mkdir()

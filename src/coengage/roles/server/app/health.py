@@ -211,7 +211,7 @@ def _check_nodes(state: ClusterState) -> Iterator[Problem]:
             yield Problem(f"{node.name} is failing: {node.detail}")
         elif node.role == "storage" and node.state == "loading":
             yield Problem(f"{node.name} has not caught up: {node.detail}")
-    up_names = state.list_names("server", "up")
+    up_names = [*state.list_names("server", "up"), *state.list_names("storage", "up")]
     for member in state.members.live:
         is_listed = member.name == state.config.node.name and state.degradation_cause
         if member.warning and member.name in up_names and not is_listed:
