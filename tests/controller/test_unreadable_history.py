@@ -1,9 +1,12 @@
 """The controller reaches the archive, but the workers can't read its segments."""
 
 from dataclasses import replace
+from unittest.mock import Mock
 
+import msgspec
 import pytest
 
+from coengage.core.errors import UnavailableError
 from coengage.log.retractions import EventRange
 from coengage.publication.progress import BuildError
 from tests.controller.test_aggregates import Builder, append_day
@@ -27,4 +30,28 @@ def test_only_new_events_publish_a_graph_without_most_rows(tmp_path, monkeypatch
         builder.update_aggregates(config, now_ms, is_overdue=True)
     builder.update_aggregates(config, append_day(log, 4), is_overdue=True)
     assert builder.aggregates.unread_offset > 0
+    assert builder.aggregates.event_count > 0
+
+
+@pytest.mark.parametrize(("has_unpublished_rows", "is_unmounted"), [(False, False), (True, False), (True, True)])
+def test_retraction_in_an_outage_publishes_no_empty_graph(tmp_path, monkeypatch, has_unpublished_rows, is_unmounted):
+    def read_local_rows(cut, slots):
+        if any(segment.is_bundle for segment in cut.event_segments):
+            raise BuildError("merge", "cannot use log.archive")
+        return read_rows(cut, slots)
+
+    builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100_000)
+    append_day(log, 0)
+    log.tables = {msgspec.structs.replace(key, name="bundle-1/1.index"): rows for key, rows in log.tables.items()}
+    builder.update_aggregates(config, now_ms := append_day(log, 1))
+    offset, read_rows = log.offset, MemoryCut.read_rows
+    if has_unpublished_rows:
+        now_ms = append_day(log, 2)
+    log.retract_events(EventRange(offset, log.offset))
+    monkeypatch.setattr(MemoryCut, "read_rows", read_local_rows)
+    archive_error = UnavailableError("no valid owner.json") if is_unmounted else None
+    monkeypatch.setattr(MemoryCut, "check_archive", Mock(side_effect=archive_error))
+    with pytest.raises(BuildError, match="no valid owner" if is_unmounted else "cannot read most rows"):
+        builder.update_aggregates(config, now_ms, is_overdue=True)
+    builder.update_aggregates(config, append_day(log, 3), is_overdue=True)
     assert builder.aggregates.event_count > 0

@@ -123,7 +123,7 @@ def update_aggregates(
             try:
                 cut.check_archive()
             except UnavailableError as error:
-                if not new_segments:  # A retraction alone doesn't justify a graph without the whole archive.
+                if not has_new_events:  # A retraction alone doesn't justify a graph without the whole archive.
                     raise BuildError("merge", str(error)) from error
                 failed_offset = accept_failure(BuildError("merge", str(error)), bundles[-1].last_offset)
                 unread_segments = unread_segments[len(bundles) :]
@@ -138,6 +138,7 @@ def update_aggregates(
                 except BuildError:
                     if not has_event_changes:  # Servers apply deletions, so those can wait for the end of an outage.
                         raise
+                    read_counts.update(dict.fromkeys(segments, 0))
             if not has_time():
                 return
 
@@ -155,12 +156,13 @@ def update_aggregates(
     has_event_changes = bool(new_segments) or cut.is_changed_by_retraction(published_offset)
     for segments in _split_rounds(new_segments, event_budget):
         merge_segments(segments, stored_offset, stored_offset)
+    has_new_events = bool(new_segments) and merger.aggregates.event_count > 0  # All new rows may be retracted.
     merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset, rank_version=RANK_VERSION)
     read_old_segments()
     stored = merger.aggregates
     unreadable_count = sum(segment.row_count - row_count for segment, row_count in read_counts.items())
     # As in an outage of the archive, only new events justify a graph that lacks most rows.
-    if not new_segments and unreadable_count > max(stored.event_count, read_count := sum(read_counts.values())):
+    if not has_new_events and unreadable_count > max(stored.event_count, read_count := sum(read_counts.values())):
         raise BuildError("merge", f"the workers cannot read most rows of the log: {unreadable_count=}, {read_count=}")
     # A backdated window can have events that log.retention has deleted.
     if previous and not cut.is_backdated and (event_count := stored.event_count) > cut.row_count:
