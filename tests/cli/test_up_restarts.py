@@ -185,3 +185,26 @@ def test_restart_with_an_unreadable_source_does_not_write_the_keys_of_a_failed_u
     assert read_generated_keys(tmp_path) == ("new",)
     write_source(tmp_path, "new")
     assert list_restarted_roles(supervisor) == ["server", "worker"]
+
+
+def test_restart_after_the_servers_own_failed_update_needs_a_valid_source(supervisor, tmp_path):
+    options, path = subprocess.Popen.call_args_list[0].kwargs, tmp_path / "config/server-0.toml"
+    source_path = write_source(tmp_path, "new")
+    with pytest.MonkeyPatch.context() as patch:
+        fail_writes(patch)
+        patch.setattr("os.environ", options["env"])
+        assert reloading._load_security(path, load_config(path)).api_keys == {"admin": ("new",)}
+    source_path.write_text("[")
+    assert list_restarted_roles(supervisor) == ["worker"]
+    write_source(tmp_path, "new")
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+    assert read_generated_keys(tmp_path) == ("new",)
+    assert int(options["env"][reloading.WRITE_FAILURE_VARIABLE]) in options["pass_fds"]
+
+
+@pytest.mark.parametrize("text", ["a = " + "[" * 5000, 'security.tls_key = "\\u0000"'], ids=["nested", "null"])
+def test_malformed_source_keeps_the_keys_and_the_supervision(supervisor, tmp_path, text):
+    (tmp_path / "source.toml").write_text(text)
+    supervisor.reload_servers()
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+    assert read_generated_keys(tmp_path) == ("old",)

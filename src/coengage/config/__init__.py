@@ -87,7 +87,7 @@ def _find_scenario_name(key: str, names: Collection[str]) -> str:
 def read_config_values(path: Path | None) -> dict[str, Any]:
     try:
         return tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {}
-    except (OSError, UnicodeDecodeError, tomllib.TOMLDecodeError) as error:
+    except (OSError, ValueError, RecursionError) as error:
         raise InvalidInputError(f"cannot read configuration file {path}: {error}") from error
 
 
@@ -99,6 +99,6 @@ def load_config(path: Path | None, environment: Mapping[str, str] | None = None)
     security, directory = config.security, path.absolute().parent if path else Path.cwd()
     paths = {"secrets_directory": directory / security.secrets_directory} if security.secrets_directory else {}
     for name, tls_path in ("tls_certificate", security.tls_certificate), ("tls_key", security.tls_key):
-        if tls_path and os.access(directory / tls_path, os.F_OK):
+        if tls_path and os.path.exists(directory / tls_path):  # noqa: PTH110 (Path.exists can raise PermissionError)
             paths[name] = directory / tls_path
     return config.model_copy(update={"security": security.model_copy(update=paths)}) if paths else config

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 from pathlib import Path
 
 from coengage.cli.directory_history import import_history
@@ -16,7 +17,7 @@ from coengage.config import Config, is_setting_variable, load_config
 from coengage.config.cluster import Role
 from coengage.config.source import has_source_changed, read_config_source, regenerate_config
 from coengage.core.errors import InvalidInputError
-from coengage.roles.server.reloading import read_source_changes, update_generated_file
+from coengage.roles.server.reloading import WRITE_FAILURE_VARIABLE, read_source_changes, update_generated_file
 
 MAX_LOG_BYTES = 16 << 20
 
@@ -36,6 +37,9 @@ class NodeProcess:
         self.config = regenerate_config(self._config_path, config)
         self._source_config, self._is_file_outdated = config, False  # As of the last valid reload.
         self._file_lock = threading.RLock()  # Reloads and restarts run in different threads.
+        self._failure_reader, self._failure_writer = descriptors = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        for descriptor in descriptors:
+            weakref.finalize(self, os.close, descriptor)
         self._check_file_edits()
 
     def _check_file_edits(self) -> None:
@@ -61,7 +65,8 @@ class NodeProcess:
                 stdin=subprocess.PIPE,
                 stdout=log_file,
                 stderr=log_file,
-                env=environment | SINGLE_THREAD_ENVIRONMENT,
+                env=environment | SINGLE_THREAD_ENVIRONMENT | {WRITE_FAILURE_VARIABLE: str(self._failure_writer)},
+                pass_fds=[self._failure_writer],
                 process_group=0,
             )
 
@@ -74,6 +79,8 @@ class NodeProcess:
     def _update_file(self) -> None:
         """A restart reads the source too, because a SIGHUP may have gone only to the server."""
         with self._file_lock:
+            with contextlib.suppress(BlockingIOError):
+                self._is_file_outdated |= bool(os.read(self._failure_reader, 1 << 16))
             try:
                 # Reading a pipe could block.
                 if (source := read_config_source()) and (Path(source.path).is_file() or not Path(source.path).exists()):

@@ -25,6 +25,8 @@ from coengage.etcd.membership import Registration
 from coengage.roles.server.http.tls import read_public_certificate
 from coengage.roles.server.process_pool import ProcessPool
 
+WRITE_FAILURE_VARIABLE = "COENGAGE_WRITE_FAILURE_DESCRIPTOR"  # A pipe to `up`: one byte per failed update of the file.
+
 _logger = structlog.get_logger(__name__)
 
 
@@ -53,9 +55,13 @@ def update_generated_file(config_path: Path, config: Config) -> None:
 def _load_security(config_path: Path, config: Config) -> SecurityConfig:
     if source := read_config_source():
         changed = read_source_changes(config, source)
-        with contextlib.suppress(OSError):  # On a full disk, `up` updates the file before it restarts this server.
+        try:
             if has_source_changed(config_path, changed) or not config_path.exists():
                 update_generated_file(config_path, changed)
+        except OSError:  # On a full disk, `up` must update the file before it restarts this server.
+            if descriptor := os.environ.get(WRITE_FAILURE_VARIABLE):
+                with contextlib.suppress(BlockingIOError):  # A full pipe already reports a failure.
+                    os.write(int(descriptor), b"1")
         return _merge_security(apply_file_edits(config_path, changed).security, config.security)
     return _merge_security(load_config(config_path, os.environ).security, config.security)
 

@@ -37,7 +37,7 @@ def read_public_certificate(security: SecurityConfig) -> PublicCertificate | Non
     try:
         certificate = PublicCertificate(chain_path.read_bytes(), (security.tls_key or chain_path).read_bytes())
         certificate.create_context()
-    except OSError as error:
+    except (OSError, ValueError) as error:
         raise InvalidInputError(
             f"cannot load security.tls_certificate={security.tls_certificate} with tls_key={security.tls_key}: {error}"
         ) from error
