@@ -9,11 +9,13 @@ import tomllib
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import psutil
 import pytest
 import tomli_w
 from cryptography.hazmat.primitives import serialization
 
 from tests.server.test_reloading import NO_VERSION_STATUS, create_security, get_status
+from tests.support.child_processes import find_child
 from tests.support.cluster import LocalCluster
 from tests.support.http_socket import HttpSocket
 from tests.support.waiting import wait_until
@@ -53,9 +55,8 @@ def wait_for_key(cluster, context, name):
 
 
 def signal_request_process(cluster, signal_number):
-    pid = get_server_pid(cluster)
-    (child_pid,) = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    os.kill(int(child_pid), signal_number)
+    server = psutil.Process(get_server_pid(cluster))  # With a cold kernel cache, it also has a compiler process.
+    find_child(server, "server.request_process").send_signal(signal_number)
 
 
 @pytest.fixture
