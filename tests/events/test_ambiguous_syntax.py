@@ -124,6 +124,10 @@ def test_decode_attempts_for_a_truncated_object_do_not_grow_with_its_braces(tmp_
         pytest.param(
             "ana|red,green", marks=pytest.mark.xfail(strict=True, reason="inputs4-8: it has the form of auth0|ana,tent")
         ),
+        *(
+            pytest.param(line, marks=pytest.mark.xfail(strict=True, reason="inputs5-5: an ID may have that form"))
+            for line in ("ana|tent|red,green", "1 2 4,5")
+        ),
     ],
 )
 def test_line_with_pipes_is_not_split_inside_a_value(tmp_path, line):
@@ -143,7 +147,13 @@ def test_nested_or_multiline_list_is_refused_as_an_item_id(tmp_path, cell):
 
 
 @pytest.mark.parametrize("first_cell", ["tent", "('a', 'b')"])
-@pytest.mark.parametrize("cell", ["('a', None)", "(nan, 1.0)", "(np.int64(1),)", "('a','b')", "['a', None]"])
+@pytest.mark.parametrize(
+    "cell",
+    [
+        *["('a', None)", "(nan, 1.0)", "(np.int64(1),)", "('a','b')", "['a', None]"],
+        *["{'a', 'b'}", "[1,null]", "[1.0, 2.0]", "[np.int64(1), np.int64(2)]"],
+    ],
+)
 def test_unparsable_python_collection_is_refused_as_an_item_id(tmp_path, first_cell, cell):
     path = write_file(tmp_path / "a.csv", f'user_id,item_id\n1,"{first_cell}"\n1,"{cell}"\n')
     with pytest.raises(InvalidInputError, match=r"line 3.*a list"):

@@ -56,6 +56,22 @@ def test_malformed_indented_object_is_skipped_with_its_nested_objects(
         assert read_with_skipped_count(tmp_path, text + malformed_text + text * 2) == ([PAIR] * 3, 1)
 
 
+@pytest.mark.parametrize("block_size", [1, 1 << 20])
+@pytest.mark.parametrize("margin", ["", "  "])
+@pytest.mark.parametrize("first_line", ["\ufeff{", "INFO {", ""])
+def test_malformed_first_line_turns_no_nested_object_into_a_row(tmp_path, monkeypatch, block_size, margin, first_line):
+    monkeypatch.setattr(json_files, "TEXT_BLOCK_SIZE", block_size)
+    text = textwrap.indent(json.dumps(ROW | {"previous": ROW, "suggested": [ROW] * 2}, indent=2), margin) + "\n"
+    malformed_text = first_line + text[text.index("\n") :]
+    assert read_with_skipped_count(tmp_path, text + malformed_text + text * 2)[0] == [PAIR] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs5-3: nothing marks the end of the object")
+def test_malformed_multiline_object_without_indentation_is_skipped_whole(tmp_path):
+    text = json.dumps({"suggested": [ROW]} | ROW, indent=0) + "\n"
+    assert read_with_skipped_count(tmp_path, f"{text}{text[:-3]}\n{text}")[0] == [PAIR] * 2
+
+
 @pytest.mark.parametrize("values", [(0.5, 2**53 + 1), (0.5, -(2**53)), ([0.5], [2**64 + 1])])
 def test_large_integer_after_a_block_of_floats_is_exact(tmp_path, monkeypatch, values):
     def read_item_rows():

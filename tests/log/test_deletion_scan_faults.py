@@ -65,7 +65,7 @@ async def test_backup_lists_the_events_of_an_incomplete_deletion(log, tmp_path, 
 async def test_deletion_that_has_waited_ends_its_scan_before_its_deadline(log, monkeypatch, has_write_id):
     async def stall_once(*_):
         results = [UnavailableError("stalled")] * 2 + [[]] * 2  # The check for overtaking events selects no bundle.
-        monkeypatch.setattr(user_scan, "expand_bundles", AsyncMock(side_effect=results))
+        monkeypatch.setattr(user_scan, "expand_bundles", AsyncMock(side_effect=results[0] if has_write_id else results))
         await asyncio.Event().wait()
 
     monkeypatch.setattr(user_scan, "expand_bundles", stall_once)

@@ -122,6 +122,9 @@ def test_copies_of_a_rollback_return_one_version(proxy, client):
     replies = [proxy.send_request(("POST", "/v1/rollback", b"", headers)) for _ in range(2)]
     assert replies[0][0] == 200 and replies[1] == replies[0]
     assert json.loads(replies[0][1])["version"] > version
+    for _ in range(2):
+        client.rollback()
+    assert proxy.send_request(("POST", "/v1/rollback", b"", headers)) == replies[0]
     for item_id in "third", "fourth":
         client.send_events({"user_id": "second", "item_id": item_id})
         client.build()

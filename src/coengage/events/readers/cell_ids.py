@@ -28,9 +28,10 @@ _BRACED_LIST = rf'^\{{([^"].*|{QUOTED_TEXT}),.*\}}$'
 _NUMPY_NUMBER = r"(-?\d+\.?|nan|\.\.\.)"
 # An array of NumPy, any list whose first element is quoted, or a set of one text.
 _PRINTED_LIST = rf"^\[(\s*{_NUMPY_NUMBER}(\s+{_NUMPY_NUMBER})+|{QUOTED_TEXT}[\s,][\s\S]*)\]$|^\{{{QUOTED_TEXT}\}}$"
-_TUPLE_ELEMENT = rf"({_ELEMENT}|-?\d+\.0|None|nan|<NA>|(np\.\w+|Decimal|UUID)\(({QUOTED_TEXT}|[-.\w]+)\))"
+_TUPLE_ELEMENT = rf"({_ELEMENT}|-?\d+\.0|None|null|nan|<NA>|(np\.\w+|Decimal|UUID)\(({QUOTED_TEXT}|[-.\w]+)\))"
 _PRINTED_TUPLE = rf"^\(({_TUPLE_ELEMENT}(,|(, {_TUPLE_ELEMENT})+)|{QUOTED_TEXT}(,{_TUPLE_ELEMENT})+)\)$"
-_PYTHON_COLLECTION = f"{_LIST}|{_PRINTED_LIST}|{_PRINTED_TUPLE}"
+_MIXED_COLLECTION = rf"^[\[{{]{_TUPLE_ELEMENT}(, ?{_TUPLE_ELEMENT})+[\]}}]$"
+_PYTHON_COLLECTION = f"{_LIST}|{_PRINTED_LIST}|{_PRINTED_TUPLE}|{_MIXED_COLLECTION}"
 _LIST_OR_NAME = r"^(\[-?\d*\]|\(\))$"
 _BRACKETED = r"(?s)^(\[.*\]|\{[^:]*\}|\(\))$"
 _GUID = r"^\{[0-9A-Fa-f]{8}-[-0-9A-Fa-f]{27}\}$"

@@ -23,6 +23,7 @@ _VALUE_START = re.compile(r"[^\s,]")
 _VALUE_END = re.compile(r"\n|\}(?=[ \t]*(,?)[ \t]*\{)|[\[\]]")
 _BRACE = re.compile(r"\{|\}(?=[\s,]*(\{|\Z)?)")  # The group is the next object's start, or the empty end of the text.
 _REVERSED_TOKEN = re.compile(r'[{}]|"(?:[^"]|"\\)*+"')  # A brace or a string, in reversed JSON.
+_INDENTATION = re.compile(r"[ \t]+")
 _DECODER = json.JSONDecoder()
 _SUCCESSOR_CAUSE = "JSON is malformed: the object follows an unclosed one, and may be a part of it"
 
@@ -40,12 +41,14 @@ def _find_value_end(block: str, start: int) -> int:
 
 def _find_indented_end(block: str, start: int, line_end: int) -> int | None:
     """Return the end of the malformed object at `start` by its indentation, or None if it is not indented."""
-    if not re.fullmatch(r"\{(.*[{\[])?[ \t]*\n", block[start:line_end]):
+    if not re.fullmatch(r"(.*\{|[{:].*\[)[ \t]*\n", block[start:line_end]):  # A colon follows a key outside any object.
         return None
     line = block[block.rfind("\n", 0, start) + 1 : line_end]
     width = len(line) - len(line.lstrip())
     if block[line_end : line_end + width + 1].strip():
         return None
+    if block[start] != "{" and (indentation := _INDENTATION.match(block, line_end)):
+        width = max(width, len(indentation[0]) - 1)  # Text before the brace may hide the object's own indentation.
     match = re.compile(rf"\n[ \t]{{0,{width}}}\}}|\n(?=[ \t]{{0,{width}}}\{{)").search(block, line_end)
     return match.end() if match else len(block)
 

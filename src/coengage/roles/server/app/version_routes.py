@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from coengage.core.errors import CoengageError, NoFileHolderError, UnavailableError
 from coengage.core.files import FileReference
+from coengage.etcd.client import Compare, Put, Range
 from coengage.etcd.membership import NodeInfo, list_nodes, read_members
 from coengage.log.cut import has_deletions
 from coengage.log.restore_state import check_no_restore
@@ -92,7 +93,7 @@ async def discard_held_graph(context: ServerContext, request: HttpRequest) -> Pu
 async def _run_command(
     context: ServerContext, request: HttpRequest, command: Awaitable[VersionRecord]
 ) -> PublishedVersion:
-    """Store the result for copies of `request`, because later versions can hide the command's effect."""
+    """Store the first result for copies of `request`, because later versions can hide the command's effect."""
     write_id = get_origin(request).write_id
     try:
         record = await command
@@ -105,8 +106,13 @@ async def _run_command(
         raise HttpError(409, str(error)) from error
     result = PublishedVersion(record.version, record.graph.log_offset, record.graph.event_count)
     if write_id:
+        key = get_result_key(write_id)
         with contextlib.suppress(UnavailableError):
-            await context.etcd.put(get_result_key(write_id), encode_record(result))
+            response = await context.etcd.txn(
+                [Compare(key, "version", "==", 0)], [Put(key, encode_record(result))], [Range(key)], idempotent=True
+            )
+            if not response.succeeded:
+                return decode_record(response.ranges[0].items[0].value, PublishedVersion)
     return result
 
 
