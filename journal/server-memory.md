@@ -32,7 +32,7 @@ added, and activities before the pool window. Buffers and private arrays are cov
 
 `python -m tests.faults.memory_run` has 2 shards with 2 replicas, each in its own cgroup, and a build every minute. It sends up to 2,400 events and
 2 deletions a second, and up to 2,000 reads a second to one server. Another is paused for a fifth of the run. Then one shard gets a peak of new users with 256-byte IDs.
-The machine was shared, with a load of 35 to 75 on 32 cores. **No run of 30 minutes has passed.**
+The machine was shared, with a load of 35 to 75 on 32 cores. **Only the last run has passed.**
 
 | Limit, MiB | Peak's users | Minutes | Result |
 | --- | --- | --- | --- |
@@ -69,8 +69,10 @@ The next runs showed [the causes of the kills](weakened-1-second-version-exceeds
 | 907a393 | Warm | 30 | No kill, with at most 1,446 MiB. **The flag lasted 1,059 s.** The command still exited with 0, so it now requires a recovery within 120 s, and a graph of the last tenth |
 | The first five fixes | Cold | 4 of 30 | **Stopped** before the peak, to add the other two |
 | All seven fixes | Cold | 30 | **Failed:** all 13 graphs after the peak's were refused. No kill, with at most 1,402 MiB. The flag ended after 61 s, with the second build, and no server logged it again |
+| [One replica at a time](weakened-1-large-graph-blocks-later-graphs.md) | Cold | 30 | **Passed.** No kill, with at most 1,368 MiB. The flag ended after 31 s, with the first build. 1 of 1,866 later probes was degraded |
 
-We chose the limit of 120 s after the last run. It allows for one refused build.
+We chose the limit of 120 s after the last failed run. It allows for one refused build.
+The passing run had a06edfb's change before two corrections of forwarding at the moment of a switch, and was not repeated.
 
 ## The floor
 
