@@ -97,3 +97,36 @@ def test_rounding_errors_of_a_bulk_deletion_set_the_flag_until_the_count_is_exac
     ):
         recommender.delete_users(user_ids)
         assert recommender.recommend("visitor").pool_degraded is is_degraded
+
+
+def test_flag_ends_when_later_events_outweigh_the_error():
+    recommender, later_ids = fit_events(OTHER_EVENTS), list_ids("later", 1000)
+    recommender.send_events(create_events([*BULK_USER_IDS, "last"], ["trend"], 0, "purchase"))
+    recommender.delete_users(BULK_USER_IDS)
+    assert recommender.recommend("visitor").pool_degraded
+    recommender.send_events(create_events(later_ids, ["trend"], 0, "purchase"))
+    assert not recommender.get_similar_items("trend").pool_degraded
+    recommender.delete_users(later_ids)
+    assert recommender.recommend("visitor").pool_degraded
+
+
+def test_deleting_a_minority_of_many_buyers_sets_no_flag(emulate_release_0_5_0):
+    user_ids = list_ids("buyer", 300)
+    events = create_events(user_ids, ["trend"], 0, "purchase")
+    recommender = fit_events(events + create_events(user_ids[100:], ["reference"], 0, "purchase"))
+    recommender.delete_users(user_ids[:100])
+    scores = get_scores(recommender)
+    assert scores["trend"] == pytest.approx(scores["reference"], rel=0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removal5-3: the bounds ignore earlier bulk deletions")
+def test_accumulated_errors_of_bulk_deletions_set_the_flag():
+    user_ids = list_ids("established", 40_000)
+    recommender = fit_events(create_events(user_ids, list_ids("item", 5), 36_000_000))
+    recommender.send_events(create_events(USER_IDS[:2], ["trend"]) + create_events(USER_IDS[:2], ["reference"]))
+    for start in range(0, 30_000, 200):
+        recommender.send_events(create_events(user_ids[start : start + 200], ["trend"]))
+        recommender.delete_users(user_ids[start : start + 200])
+    if not recommender.recommend("visitor").pool_degraded:
+        scores = get_scores(recommender)
+        assert scores["reference"] == pytest.approx(scores.get("trend", 0), rel=0.25)

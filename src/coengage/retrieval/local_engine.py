@@ -57,6 +57,7 @@ class LocalEngine:
         with self._lock:
             for writer in self._writers:
                 writer.set_clock(now_ms)
+                writer.update_inexact_items()
 
     def recommend(self, requests: Sequence[bytes | Request], now_ms: int) -> list[bytes]:
         """Return each request's JSON response."""
@@ -133,5 +134,7 @@ class LocalEngine:
                     receiver.apply_frame(frame := sender.activity_log.read_frame(offset), now_ms)
                     offset = frame.end_offset
             sender.activity_log.clear_blocks()
+        for writer in self._writers:
+            writer.update_inexact_items()
         for engine in self.engines:
             engine.expire_trending()

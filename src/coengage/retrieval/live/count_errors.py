@@ -3,9 +3,9 @@
 import math
 
 from coengage.index.strengths import LEVELS_PER_OCTAVE, UNIT_LEVEL
-from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
-from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8
+from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt16
 from coengage.retrieval.live.counters import (
     LOG_UNIT,
     SCALE_COUNT,
@@ -76,7 +76,8 @@ def update_inexact_key(errors: CountErrors, counters: Counters, key: int, has_li
     """Call this after a removal. Return the change in the number of `inexact_keys`. A part without users is exact."""
     counter, is_inexact, was_inexact = get_counter(counters, key), False, is_bit_set(errors.inexact_keys, key)
     if counter.key != key:
-        return 0
+        set_bit(errors.inexact_keys, key, False)
+        return -int(was_inexact)
     for scale in range(SCALE_COUNT):
         error = errors.total_errors[SCALE_COUNT * key + scale]
         if error != 0 and not has_live_part:
@@ -88,3 +89,18 @@ def update_inexact_key(errors: CountErrors, counters: Counters, key: int, has_li
     if is_inexact != was_inexact:
         set_bit(errors.inexact_keys, key, is_inexact)
     return int(is_inexact) - int(was_inexact)
+
+
+@compile_entry
+def clear_accurate_keys(errors: CountErrors, counters: Counters, shard_counts: Array[UInt16]) -> int:
+    """Clear `inexact_keys` up to the first whose bound still exceeds the tolerance. Return how many were cleared."""
+    cleared_count = 0
+    for index in range(len(errors.inexact_keys)):
+        if errors.inexact_keys[index] == 0:
+            continue
+        for key in range(8 * index, 8 * index + 8):
+            if is_bit_set(errors.inexact_keys, key):
+                if update_inexact_key(errors, counters, key, shard_counts[key] != 0) == 0:
+                    return cleared_count
+                cleared_count += 1
+    return cleared_count

@@ -32,7 +32,7 @@ from coengage.retrieval.live.activities import (
 )
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock, ActivityFrame, ActivityLog
 from coengage.retrieval.live.activity_order import take_ordered_blocks
-from coengage.retrieval.live.count_errors import create_count_errors
+from coengage.retrieval.live.count_errors import clear_accurate_keys, create_count_errors
 from coengage.retrieval.live.counters import load_item_counts, refill_leaders, update_leader
 from coengage.retrieval.live.id_map import get_node_size
 from coengage.retrieval.live.item_queues import RemovedOwner
@@ -223,6 +223,13 @@ class LiveWriter:
         if steps := self._backlog.steps:
             self._apply_batch(steps[0])
             steps.popleft()
+
+    def update_inexact_items(self) -> None:
+        """Later events and decay bring the errors of removals back within the tolerance."""
+        status, references = self._live.status, self._references
+        if status.inexact_item_count:
+            errors, shard_counts = references.count_errors, references.shard_counts
+            status.inexact_item_count -= clear_accurate_keys(errors, self._live.counters, shard_counts)
 
     def clear_activities(self) -> None:
         """Undo all frames, so that they can be applied again. Orphaned items stay blocked meanwhile."""

@@ -202,6 +202,8 @@ class LiveFeed:
             self._own_offset = frame.end_offset
         if self._writer.activity_log.needs_sampling():
             await self._write(self._writer.activity_log.sample_old_blocks)
+        if self._loaded.local_shard.live.status.inexact_item_count:
+            await self._write(self._writer.update_inexact_items, is_inline=True)
         self._heads.append((offset, read_at))
         self._update_pool_time()
         # An obsolete version counts as lagging, so that its reads go to other servers or get the flag.
