@@ -11,9 +11,13 @@ and could still be fetching them at the switch. This follows from the code and t
 **Fix.** The replay of a pending version starts once every shard is mapped somewhere. It can't be published earlier anyway.
 We rejected a grace period, which would only hide small differences between the shards.
 
+**That was not all.** A later scenario had 8 such responses at a switch. A stream counted as late only against log reads older than
+0.5 s, so any first frame sufficed after a short replay. A standby's streams also stayed unreachable from their previous version.
+Now a stream must reach the first read, and a resumed one starts as reachable.
+
 **Cost.** A publication waits for the slowest load and then the slowest replay, even if those are on different shards.
 
-**Test.** tests/controller/test_replay_start.py.
+**Test.** tests/controller/test_replay_start.py and tests/server/test_stream_readiness.py.
 
 The same run showed a fault of the campaign itself: with an empty cache, its isolated storage nodes could not download etcd, and exited.
 It now downloads etcd first.

@@ -114,7 +114,7 @@ class ActivityStream:
             self._interruption.reschedule(0)
 
     async def run(self, version: int, on_progress: Callable[[], None]) -> None:
-        self._query["version"] = str(version)
+        self._query["version"], self.is_unreachable, self._failure_count = str(version), False, 0
         attempt_count = 0
         while not self.has_diverged:
             replicas, self._progress_time = self._get_replicas(), read_clock()

@@ -94,6 +94,8 @@ class LiveFeed:
     def has_late_stream(self, max_lag: float) -> bool:
         """Return whether a shard with a reachable replica trails this server's log reads by over `max_lag` seconds."""
         offset = max(self._get_head_offset(max_lag), 1)
+        if self._heads and self._loaded.get_pool_lag() > max_lag:  # After a start, the first read may be recent.
+            offset = max(offset, self._heads[0][0])
         is_late = any(stream.applied_offset < offset and not stream.is_unreachable for stream in self._streams)
         return is_late or self._writer.has_deferred_removals()
 

@@ -1,0 +1,40 @@
+"""A version is not ready while a reachable shard's stream would degrade its responses."""
+
+import asyncio
+
+from coengage.roles.server.versions.activity_streams import ActivityStream
+from tests.server.test_live_feed import cluster  # noqa: F401
+from tests.support.waiting import wait_until_async
+
+MAX_LAG = 3600
+
+
+async def test_stream_is_late_until_it_reaches_the_first_log_read(cluster):  # noqa: F811
+    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
+
+    async def has_first_frame():
+        await sender.apply_log([], 1)
+        return receiver.feed._streams[0].applied_offset == 1
+
+    await receiver.apply_log([], 2)
+    await wait_until_async(has_first_frame, "a frame")
+    assert receiver.loaded.is_pool_degraded() and receiver.feed.has_late_stream(MAX_LAG)
+    await sender.apply_log([], 2)
+    await receiver.wait_for_streams(2)
+    assert not receiver.feed.has_late_stream(MAX_LAG)
+
+
+async def test_resumed_stream_is_not_unreachable_before_its_first_attempt(cluster, monkeypatch):  # noqa: F811
+    receiver = await cluster.start_server(0)
+
+    async def is_ready():
+        return not receiver.feed.has_late_stream(MAX_LAG)
+
+    await wait_until_async(is_ready, "an unreachable shard")
+    receiver.feed.pause()
+    monkeypatch.setattr(ActivityStream, "_receive_from", lambda *_: asyncio.Event().wait())
+    await cluster.start_server(1)
+    receiver.feed.resume(1)
+    await receiver.apply_log([], 1)
+    await asyncio.sleep(0)
+    assert receiver.feed.has_late_stream(MAX_LAG)
