@@ -1,6 +1,6 @@
 # Responses were degraded right after a publication
 
-Found by a campaign of 120 faults on a nearly idle machine, without any allowance for stalls (campaign-1).
+Found by a campaign of 120 faults at a raised priority, without any allowance for stalls (campaign-1).
 
 **Symptom.** Before the first fault, 7 of 1,552 responses had `pool_degraded`, all within 0.1 s of two publications.
 

@@ -12,4 +12,7 @@ of a controller's file, which lacks `serving.stale_policy`, so refusals were nev
   32 cores, and a worker took as long to start. We did not separate the product's share from the machine's.
 - `shard_isolation` had no case.
 
-**Open.** A campaign on an idle machine.
+Two more campaigns of 120 faults ran at a raised priority beside other jobs, without `--max-stall-seconds`. Both met `availability`.
+
+- At 907a393 (218,670 operations), `degradation` and `node_exits` failed: [campaign-1](campaign-1-degraded-after-publication.md).
+- At 78cccd3 (207,057 operations), no check had a violation. The campaign still failed, because `failover` had no case: 116 faults overlapped.
