@@ -208,3 +208,37 @@ def test_malformed_source_keeps_the_keys_and_the_supervision(supervisor, tmp_pat
     supervisor.reload_servers()
     assert list_restarted_roles(supervisor) == ["server", "worker"]
     assert read_generated_keys(tmp_path) == ("old",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies5-3: up writes its last keys without a source")
+def test_restart_with_a_directory_as_source_does_not_restore_a_revoked_key(supervisor, tmp_path):
+    path, source_path = tmp_path / "config/server-0.toml", write_source(tmp_path, "new")
+    with pytest.MonkeyPatch.context() as patch:
+        fail_writes(patch)
+        patch.setattr("os.environ", subprocess.Popen.call_args_list[0].kwargs["env"])
+        reloading._load_security(path, load_config(path))
+    source_path.unlink()
+    source_path.mkdir()
+    assert "server" not in list_restarted_roles(supervisor) or read_generated_keys(tmp_path) == ("new",)
+
+
+@pytest.mark.xfail(strict=True, raises=RecursionError, reason="copies5-4: a validator formats the nested value")
+def test_deeply_nested_key_keeps_the_supervision(supervisor, tmp_path):
+    table = "{" + ".".join("a" * 500) + " = "  # The total depth exceeds the recursion limit of each Python version.
+    (tmp_path / "source.toml").write_text("log.retention = " + table * 200 + "1" + "}" * 200)
+    supervisor.reload_servers()
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies5-5: a later success doesn't clear the report")
+def test_restart_after_the_servers_successful_retry_needs_no_valid_source(supervisor, tmp_path):
+    path, source_path = tmp_path / "config/server-0.toml", write_source(tmp_path, "new")
+    with pytest.MonkeyPatch.context() as environment_patch:
+        environment_patch.setattr("os.environ", subprocess.Popen.call_args_list[0].kwargs["env"])
+        with pytest.MonkeyPatch.context() as patch:
+            fail_writes(patch)
+            reloading._load_security(path, load_config(path))
+        reloading._load_security(path, load_config(path))
+    assert read_generated_keys(tmp_path) == ("new",)
+    source_path.write_text("[")
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
