@@ -1,0 +1,74 @@
+"""A retraction must not empty a graph whose other events are still saved."""
+
+import asyncio
+import contextlib
+from dataclasses import replace
+
+import pytest
+
+from coengage import Client
+from coengage.core.errors import CoengageError
+from coengage.etcd.client import EtcdClient
+from coengage.log.retractions import EventRange
+from coengage.publication.progress import BuildError
+from coengage.publication.store import SnapshotReader, encode_aggregates, read_aggregates
+from tests.controller.test_aggregates import Builder, append_day
+from tests.controller.test_event_copies import create_config
+from tests.controller.test_removal_builds import SMALL_CLUSTER, create_events
+from tests.support.cluster import LocalCluster
+from tests.support.memory_log import MemoryCut, MemoryLog
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Its graph has 2 events, which were older than the history window at their cut."""
+    config = {"build": {"history_window": "32ms"}}
+    with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
+        client.send_events(create_events("ana"), backfill=True)
+        wait_until(lambda: client.get_status()["version"], "the first version", 600)
+        yield cluster
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="graphs5-1: retracted rows count as readable rows")
+def test_retraction_of_most_rows_publishes_no_empty_graph_while_the_others_are_unreadable(tmp_path, monkeypatch):
+    def read_newest_rows(cut, slots):
+        segments = [segment for segment in cut.event_segments if segment.last_offset == offset]
+        if segments != cut.event_segments and not cut.skip_damaged:
+            raise BuildError("merge", "log.archive lacks a file")
+        return read_rows(replace(cut, event_segments=segments), slots)
+
+    builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100_000)
+    append_day(log, 0, event_count=2000)
+    builder.update_aggregates(config, now_ms := append_day(log, 1, event_count=3000))
+    offset, read_rows = log.offset, MemoryCut.read_rows
+    log.retract_events(EventRange(offset, offset))
+    monkeypatch.setattr(MemoryCut, "read_rows", read_newest_rows)
+    with contextlib.suppress(BuildError):
+        builder.update_aggregates(config, now_ms, is_overdue=True)
+    assert builder.aggregates.event_count > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="graphs5-2: a retracted segment prevents a backdated cut")
+def test_retraction_of_all_events_in_the_window_keeps_the_served_events(cluster):
+    with Client(cluster.url) as client:
+        client.retract_events(first_offset=client.send_events(create_events("wrong")).offset)
+        with contextlib.suppress(CoengageError):  # A build of an empty window may fail.
+            client.build()
+        assert client.get_similar_items("tent").items == ["item-of-ana"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="graphs5-3: release 0.5.0 stored no after_offset")
+def test_retraction_after_an_upgrade_keeps_the_served_events(cluster):
+    async def clear_after_offset():
+        async with EtcdClient(cluster.config) as etcd:
+            await (reader := SnapshotReader(etcd, 60)).read_snapshot()
+            graph = reader.snapshot.publication.current.graph
+            stored = await read_aggregates(etcd, graph.build_id)
+            stored = replace(stored, rule=replace(stored.rule, after_offset=None))
+            await etcd.txn([], encode_aggregates(graph.build_id, stored), idempotent=True, timeout=60)
+
+    asyncio.run(clear_after_offset())
+    with Client(cluster.url) as client:
+        client.retract_events(first_offset=client.get_status()["log_offset"])  # Causes a reread, but covers no event.
+        assert client.build()["event_count"] == 2
