@@ -7,8 +7,8 @@ file of `--config`, the revoked key got 200.
 
 **Cause.** `up` knew only of its own failed writes, so it took the generated file as current.
 
-**Fix.** The server reports a failed write through an inherited pipe, which needs no disk.
+**Fix.** The server reports a failed write through an inherited descriptor, which needs no disk.
 
-**Cost.** Two descriptors per node in `up`. Such a server restarts only once the file of `--config` is valid.
+**Cost.** One descriptor per node in `up`. Such a server restarts only once the file of `--config` is valid.
 
 **Test.** tests/cli/test_up_restarts.py.

@@ -2,9 +2,11 @@
 
 import asyncio
 import errno
+import os
 import signal
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock, Mock
 
 import click
@@ -210,19 +212,26 @@ def test_malformed_source_keeps_the_keys_and_the_supervision(supervisor, tmp_pat
     assert read_generated_keys(tmp_path) == ("old",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies5-3: up writes its last keys without a source")
-def test_restart_with_a_directory_as_source_does_not_restore_a_revoked_key(supervisor, tmp_path):
+@pytest.mark.parametrize("create_source", [os.mkdir, os.mkfifo])
+def test_restart_without_a_regular_source_file_does_not_restore_a_revoked_key(supervisor, tmp_path, create_source):
     path, source_path = tmp_path / "config/server-0.toml", write_source(tmp_path, "new")
     with pytest.MonkeyPatch.context() as patch:
         fail_writes(patch)
         patch.setattr("os.environ", subprocess.Popen.call_args_list[0].kwargs["env"])
         reloading._load_security(path, load_config(path))
     source_path.unlink()
-    source_path.mkdir()
-    assert "server" not in list_restarted_roles(supervisor) or read_generated_keys(tmp_path) == ("new",)
+    create_source(source_path)
+    for _ in range(2):
+        assert list_restarted_roles(supervisor) == ["worker"]
+    (source_path.rmdir if source_path.is_dir() else source_path.unlink)()
+    write_source(tmp_path, "new")
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
+    assert read_generated_keys(tmp_path) == ("new",)
+    source_path.unlink()
+    create_source(source_path)
+    assert list_restarted_roles(supervisor) == ["server", "worker"]
 
 
-@pytest.mark.xfail(strict=True, raises=RecursionError, reason="copies5-4: a validator formats the nested value")
 def test_deeply_nested_key_keeps_the_supervision(supervisor, tmp_path):
     table = "{" + ".".join("a" * 500) + " = "  # The total depth exceeds the recursion limit of each Python version.
     (tmp_path / "source.toml").write_text("log.retention = " + table * 200 + "1" + "}" * 200)
@@ -230,15 +239,43 @@ def test_deeply_nested_key_keeps_the_supervision(supervisor, tmp_path):
     assert list_restarted_roles(supervisor) == ["server", "worker"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copies5-5: a later success doesn't clear the report")
-def test_restart_after_the_servers_successful_retry_needs_no_valid_source(supervisor, tmp_path):
+@pytest.mark.parametrize("is_supervisor_signaled", [False, True])
+def test_restart_after_the_servers_successful_retry_needs_no_valid_source(supervisor, tmp_path, is_supervisor_signaled):
     path, source_path = tmp_path / "config/server-0.toml", write_source(tmp_path, "new")
     with pytest.MonkeyPatch.context() as environment_patch:
         environment_patch.setattr("os.environ", subprocess.Popen.call_args_list[0].kwargs["env"])
         with pytest.MonkeyPatch.context() as patch:
             fail_writes(patch)
+            if is_supervisor_signaled:
+                supervisor.reload_servers()
             reloading._load_security(path, load_config(path))
         reloading._load_security(path, load_config(path))
     assert read_generated_keys(tmp_path) == ("new",)
     source_path.write_text("[")
     assert list_restarted_roles(supervisor) == ["server", "worker"]
+
+
+def test_server_that_is_paused_during_its_update_blocks_no_other_update(supervisor, tmp_path, monkeypatch):
+    def write_after_pause(path, config):
+        if not is_paused.is_set():
+            is_paused.set()
+            is_resumed.wait()
+        write_config(path, config)
+
+    config = load_config(tmp_path / "source.toml")
+    other_config = config.model_copy(update={"node": config.node.model_copy(update={"name": "server-1"})})
+    (other_server := NodeProcess("server", other_config, tmp_path)).start()
+    supervisor._nodes.append(other_server)
+    is_paused, is_resumed, write_config = threading.Event(), threading.Event(), source_module.write_config
+    monkeypatch.setattr(source_module, "write_config", write_after_pause)
+    with ThreadPoolExecutor() as executor:
+        try:
+            executor.submit(reloading.update_generated_file, tmp_path / "config/server-0.toml", config)
+            assert is_paused.wait(60)
+            write_source(tmp_path, "new")
+            executor.submit(supervisor.reload_servers).result(60)
+            assert load_config(tmp_path / "config/server-1.toml").security.api_keys == {"admin": ("new",)}
+        finally:
+            is_resumed.set()
+    (tmp_path / "source.toml").write_text("[")
+    assert list_restarted_roles(supervisor) == ["worker", "server"]  # The file of server-0 has the revoked key.

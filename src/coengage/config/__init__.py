@@ -47,6 +47,8 @@ def parse_config(values: Mapping[str, Any]) -> Config:
         cause = "unknown key" if detail["type"] == "extra_forbidden" else detail["msg"].removeprefix("Value error, ")
         location = f" at {'.'.join(map(str, detail['loc']))}" if detail["loc"] else ""
         raise InvalidInputError(f"invalid configuration{location}: {cause}") from error
+    except RecursionError as error:
+        raise InvalidInputError("invalid configuration: tables or arrays are nested too deeply") from error
 
 
 def is_setting_variable(name: str) -> bool:

@@ -37,18 +37,24 @@ os.register_at_fork(before=_acquire_locks, after_in_parent=_release_locks, after
 
 
 @contextlib.contextmanager
-def acquire_directory_lock(directory: Path) -> Iterator[None]:
-    """Create `directory`, and wait until no other thread or process of this machine holds its lock."""
+def acquire_directory_lock(directory: Path, name: str = _LOCK_NAME, *, blocking: bool = True) -> Iterator[None]:
+    """Create `directory`, and wait until no other thread or process of this machine holds its lock file `name`.
+
+    Without `blocking`, raise BlockingIOError instead of waiting.
+    """
     create_directory(directory)
-    path = directory / _LOCK_NAME  # The caller may hold a lock on `directory` itself, as `flock DIRECTORY` does.
+    path = directory / name  # The caller may hold a lock on `directory` itself, as `flock DIRECTORY` does.
     while True:
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, descriptor := _open_lock_file(path))
-            with contextlib.suppress(OSError):  # Some network file systems have no locks.
-                fcntl.flock(descriptor, fcntl.LOCK_EX)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if blocking else fcntl.LOCK_NB))
                 stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may keep the descriptor open.
                 if _is_replaced(path, descriptor):
                     continue
+            except OSError as error:  # Some network file systems have no locks.
+                if isinstance(error, BlockingIOError) and not blocking:
+                    raise
             stack.callback(path.unlink, missing_ok=True)
             yield
             return

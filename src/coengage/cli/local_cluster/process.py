@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -17,7 +18,12 @@ from coengage.config import Config, is_setting_variable, load_config
 from coengage.config.cluster import Role
 from coengage.config.source import has_source_changed, read_config_source, regenerate_config
 from coengage.core.errors import InvalidInputError
-from coengage.roles.server.reloading import WRITE_FAILURE_VARIABLE, read_source_changes, update_generated_file
+from coengage.roles.server.reloading import (
+    WRITE_FAILURE_VARIABLE,
+    read_source_changes,
+    set_write_failure,
+    update_generated_file,
+)
 
 MAX_LOG_BYTES = 16 << 20
 
@@ -37,9 +43,8 @@ class NodeProcess:
         self.config = regenerate_config(self._config_path, config)
         self._source_config, self._is_file_outdated = config, False  # As of the last valid reload.
         self._file_lock = threading.RLock()  # Reloads and restarts run in different threads.
-        self._failure_reader, self._failure_writer = descriptors = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-        for descriptor in descriptors:
-            weakref.finalize(self, os.close, descriptor)
+        self._failure_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        weakref.finalize(self, os.close, self._failure_descriptor)
         self._check_file_edits()
 
     def _check_file_edits(self) -> None:
@@ -56,6 +61,7 @@ class NodeProcess:
         self.started_at = time.monotonic()
         if self.role == "server":
             self._update_file()
+            set_write_failure(self._failure_descriptor, has_failed=False)
             self._check_file_edits()
         # `up` has applied the overrides to the node's file, where its own ports and directories replace them.
         environment = {name: value for name, value in os.environ.items() if not is_setting_variable(name)}
@@ -65,8 +71,8 @@ class NodeProcess:
                 stdin=subprocess.PIPE,
                 stdout=log_file,
                 stderr=log_file,
-                env=environment | SINGLE_THREAD_ENVIRONMENT | {WRITE_FAILURE_VARIABLE: str(self._failure_writer)},
-                pass_fds=[self._failure_writer],
+                env=environment | SINGLE_THREAD_ENVIRONMENT | {WRITE_FAILURE_VARIABLE: str(self._failure_descriptor)},
+                pass_fds=[self._failure_descriptor],
                 process_group=0,
             )
 
@@ -79,19 +85,27 @@ class NodeProcess:
     def _update_file(self) -> None:
         """A restart reads the source too, because a SIGHUP may have gone only to the server."""
         with self._file_lock:
-            with contextlib.suppress(BlockingIOError):
-                self._is_file_outdated |= bool(os.read(self._failure_reader, 1 << 16))
             try:
-                # Reading a pipe could block.
-                if (source := read_config_source()) and (Path(source.path).is_file() or not Path(source.path).exists()):
+                if source := read_config_source():
+                    if (path := Path(source.path)).exists() and not path.is_file():  # Reading a pipe could block.
+                        raise InvalidInputError(f"configuration file {path} is not a regular file")
                     self._source_config = read_source_changes(self.config, source)
                     self._is_file_outdated = has_source_changed(self._config_path, self._source_config)
             except (InvalidInputError, OSError):
-                if self._is_file_outdated or not self._config_path.exists():
+                if self._is_file_outdated:  # The server may have written the same keys since.
+                    self._is_file_outdated = has_source_changed(self._config_path, self._source_config)
+                if self._is_file_outdated or self._has_server_write_failed() or not self._config_path.exists():
                     raise  # The server may have reloaded newer keys than those of `_source_config`.
+                return
             if self._is_file_outdated or not self._config_path.exists():
-                update_generated_file(self._config_path, self._source_config)
+                # Only a live server, which may be paused, can hold the lock. It updates the file after the signal.
+                update_generated_file(self._config_path, self._source_config, blocking=False)
                 self._is_file_outdated = False
+
+    def _has_server_write_failed(self) -> bool:
+        poller = select.poll()
+        poller.register(self._failure_descriptor, select.POLLIN)
+        return bool(poller.poll(0))
 
     def rotate_log(self) -> None:
         """Move a full log's content to NAME.log.1. The node keeps its descriptor, which appends."""

@@ -25,7 +25,7 @@ from coengage.etcd.membership import Registration
 from coengage.roles.server.http.tls import read_public_certificate
 from coengage.roles.server.process_pool import ProcessPool
 
-WRITE_FAILURE_VARIABLE = "COENGAGE_WRITE_FAILURE_DESCRIPTOR"  # A pipe to `up`: one byte per failed update of the file.
+WRITE_FAILURE_VARIABLE = "COENGAGE_WRITE_FAILURE_DESCRIPTOR"  # An eventfd of `up`: nonzero if the last update failed.
 
 _logger = structlog.get_logger(__name__)
 
@@ -45,23 +45,32 @@ def read_source_changes(config: Config, source: ConfigSource) -> Config:
     return config.model_copy(update={"security": security})
 
 
-def update_generated_file(config_path: Path, config: Config) -> None:
+def update_generated_file(config_path: Path, config: Config, *, blocking: bool = True) -> None:
     """Copy `config.security` to the server's file, which a restart reads. A missing file gets all of `config`."""
-    with acquire_directory_lock(config_path.parent):  # Both `up` and the server write the file and its source record.
+    # Both `up` and this server write the file and its source record.
+    with acquire_directory_lock(config_path.parent, f".{config_path.stem}.lock", blocking=blocking):
         base = load_config(config_path) if config_path.exists() else config
         regenerate_config(config_path, base.model_copy(update={"security": config.security}))
 
 
+def set_write_failure(descriptor: int, *, has_failed: bool) -> None:
+    if has_failed:
+        os.eventfd_write(descriptor, 1)
+    else:
+        with contextlib.suppress(BlockingIOError):  # The counter is already 0.
+            os.eventfd_read(descriptor)
+
+
 def _load_security(config_path: Path, config: Config) -> SecurityConfig:
     if source := read_config_source():
-        changed = read_source_changes(config, source)
+        changed, has_failed = read_source_changes(config, source), False
         try:
             if has_source_changed(config_path, changed) or not config_path.exists():
                 update_generated_file(config_path, changed)
         except OSError:  # On a full disk, `up` must update the file before it restarts this server.
-            if descriptor := os.environ.get(WRITE_FAILURE_VARIABLE):
-                with contextlib.suppress(BlockingIOError):  # A full pipe already reports a failure.
-                    os.write(int(descriptor), b"1")
+            has_failed = True
+        if descriptor := os.environ.get(WRITE_FAILURE_VARIABLE):
+            set_write_failure(int(descriptor), has_failed=has_failed)
         return _merge_security(apply_file_edits(config_path, changed).security, config.security)
     return _merge_security(load_config(config_path, os.environ).security, config.security)
 
