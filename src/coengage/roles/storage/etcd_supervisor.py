@@ -191,11 +191,11 @@ class EtcdSupervisor:
             except CorruptFileError as error:
                 self._disk.set_damage(str(error))
                 await self._stop_if_dispensable(error)
-        if has_quota_alarm(status):
+        if has_quota_alarm(status) or self._quota_fault:  # An interrupted `reclaim_space` is repeated.
             self._quota_fault = _QUOTA_FAULT
             logger.error(_QUOTA_FAULT, database_size=self._database_size)
             await asyncio.sleep(_CHECK_INTERVAL)  # Every member sees the alarm before the first ends it.
-            await reclaim_space(self._config, self._own_member)
+            await reclaim_space(self._config, self._own_member, self._disk)
         record, _ = await self._admin.read_record(self._own_member)
         self._quota_fault = ""
         if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version:
