@@ -76,7 +76,7 @@ async def test_backlog_drains_while_several_frames_arrive_per_step(cluster, monk
     for offset, user_ids in enumerate(deletions, 2):
         await sender.apply_log([LogChunk(deletions=create_deletions(user_ids, offset))], offset)
         frame = log.read_frame(offset - 1)
-        frame.sent_at_ms -= 1000 * (offset % 2)  # As if from two shards whose clocks differ.
+        frame.clock_difference = offset % 2  # As if from two shards whose clocks differ.
         writer.apply_frame(frame, NOW_MS, may_defer=True)
         assert writer.has_deferred_removals() or offset > 2
         if offset % 2:

@@ -3,6 +3,7 @@
 import pytest
 
 from coengage.log.tail.tailer import LogChunk
+from coengage.roles.server.versions.activity_streams import ActivitySender, ActivityStream
 from tests.server.test_live_feed import SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
 from tests.server.test_live_memory import list_requests, set_memory  # noqa: F401
 from tests.support.live_events import NOW_MS, create_deletions
@@ -33,17 +34,36 @@ async def test_flag_ends_when_the_error_has_decayed(cluster):  # noqa: F811
     assert not server.feed.has_inexact_removal()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removal5-2: a delay counts as a clock difference")
-async def test_deletion_reverts_the_events_of_a_delayed_frame(cluster):  # noqa: F811
-    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
-    receiver.feed.pause()
-    writer, log, user_ids = receiver.feed._writer, sender.feed._writer.activity_log, SECOND_SHARD_USERS
-    await sender.apply_log([create_chunk(["trend"], 1, user_ids), create_chunk(["reference"], 2, user_ids[:100])], 2)
-    sender.now_ms = receiver.now_ms = NOW_MS + 50_000
-    for offset in range(2):
-        writer.apply_frame(log.read_frame(offset), receiver.now_ms)
-    await sender.apply_log([LogChunk(deletions=create_deletions(user_ids[100:], 3))], 3)
-    writer.apply_frame(log.read_frame(2), receiver.now_ms)
+@pytest.mark.parametrize("skew_ms", [-3_600_000, 0, 3_600_000])
+@pytest.mark.parametrize("delayed_offset", [2, 3], ids=["events", "deletion"])
+async def test_deletion_reverts_the_events_of_a_delayed_frame(cluster, monkeypatch, delayed_offset, skew_ms):  # noqa: F811
+    monkeypatch.setattr(ActivityStream, "leave_replica", lambda *_: None)
+    sender, receiver = await cluster.start_server(1), await cluster.start_server(0, NOW_MS + skew_ms)
+    steps = [
+        [create_chunk(["reference"], 1, SECOND_SHARD_USERS[:100])],
+        [create_chunk(["trend"], 2, SECOND_SHARD_USERS)],
+        [LogChunk(deletions=create_deletions(SECOND_SHARD_USERS[100:], 3))],
+    ]
+    for offset, chunks in enumerate(steps, 1):
+        delay_ms = 50_000 * (offset == delayed_offset)
+        receiver.now_ms += delay_ms
+        await sender.apply_log(chunks, offset)
+        await receiver.wait_for_streams(offset)
+        sender.now_ms += delay_ms
     response = receiver.recommend(count=1000)
     scores = dict(zip(response["items"], response["scores"], strict=True))
-    assert receiver.feed.has_inexact_removal() or scores["reference"] == pytest.approx(scores["trend"], rel=0.25)
+    assert scores["trend"] == pytest.approx(scores["reference"], rel=0.05)
+    assert not receiver.feed.has_inexact_removal()
+
+
+async def test_delayed_handshake_does_not_shift_the_times(cluster, monkeypatch):  # noqa: F811
+    async def send_after_delay(*arguments):
+        sender.now_ms = receiver.now_ms = NOW_MS + 50_000
+        await send_frames(*arguments)
+
+    send_frames, sender = ActivitySender.send_frames, await cluster.start_server(1)
+    monkeypatch.setattr(ActivitySender, "send_frames", send_after_delay)
+    await sender.apply_log([create_chunk(["trend"], 1, SECOND_SHARD_USERS)], 1)
+    receiver = await cluster.start_server(0)
+    await receiver.wait_for_streams(1)
+    assert [stream._clock_difference for stream in receiver.feed._streams] == [0]

@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 import pytest
 
+from coengage.core.clock import SteadyClock
 from coengage.core.tasks import cancel_tasks
 from coengage.retrieval.live.activity_log import ActivityFrame
 from coengage.roles.server.versions import activity_streams
@@ -22,7 +23,7 @@ async def receive_frame(failure_count, is_last, has_dropped_events):
     """Yield a stream that has applied one frame after `failure_count` failed connections, and its socket."""
 
     async def generate_messages(_):
-        frame = ActivityFrame(1, is_last, 0, has_dropped_events, False, 0, 0, b"", bytearray(), b"")
+        frame = ActivityFrame(1, is_last, has_dropped_events, False, 0, 0, b"", bytearray(), b"")
         yield Mock(type=aiohttp.WSMsgType.BINARY, data=msgspec.msgpack.encode(frame))
         await asyncio.Event().wait()
 
@@ -31,7 +32,7 @@ async def receive_frame(failure_count, is_last, has_dropped_events):
 
     socket = MagicMock(__aiter__=generate_messages, close=AsyncMock())
     session = Mock(ws_connect=AsyncMock(side_effect=[*[OSError] * failure_count, socket, socket]))
-    stream = activity_streams.ActivityStream(session, 0, lambda: ["replica"], AsyncMock())
+    stream = activity_streams.ActivityStream(session, 0, SteadyClock.start(), lambda: ["replica"], AsyncMock())
     task = asyncio.create_task(stream.run(1, Mock()))
     try:
         await wait_until_async(is_applied, "the frame")

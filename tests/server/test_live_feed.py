@@ -39,8 +39,8 @@ SECOND_SHARD_USERS = [
 class Server:
     """A feed, and its view of the other servers. Every third read of the other shard's item IDs fails."""
 
-    def __init__(self, cluster, shard, directory):
-        self.cluster, self.read_versions, self.now_ms, service = cluster, [], NOW_MS, ActivityService()
+    def __init__(self, cluster, shard, directory, now_ms=NOW_MS):
+        self.cluster, self.read_versions, self.now_ms, service = cluster, [], now_ms, ActivityService()
         directory.mkdir()
         (directory / "live").touch()
         (directory / "freshness").write_bytes(bytes(FRESHNESS_BYTES))
@@ -103,8 +103,8 @@ class Cluster:
         self.manifest = write_graph(GRAPH, directory, 2, replicate_ids=False)
         self.engine, self.event_weights = LocalEngine(self.manifest, directory), self.manifest.event_weights
 
-    async def start_server(self, shard):
-        server = Server(self, shard, self.directory / f"server-{len(self.servers)}")
+    async def start_server(self, shard, now_ms=NOW_MS):
+        server = Server(self, shard, self.directory / f"server-{len(self.servers)}", now_ms)
         await self.stack.enter_async_context(server.http)
         self.stack.push_async_callback(server.feed.close)
         self.servers.append(server)

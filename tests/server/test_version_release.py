@@ -12,7 +12,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as HttpServer
 
 from coengage.config.serving import ServingConfig
-from coengage.core.clock import read_clock
+from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.resources import Memory
 from coengage.jit.memory import map_aligned_file
@@ -49,7 +49,7 @@ class LargeLog:
 async def test_paused_subscriber_does_not_retain_a_closed_senders_log():
     service, application, log = ActivityService(), web.Application(), LargeLog()
     application.router.add_get(ACTIVITIES_PATH, service.handle_subscription)
-    service.senders[1, 0], reference = ActivitySender(log), weakref.ref(log)
+    service.senders[1, 0], reference = ActivitySender(log, SteadyClock.start()), weakref.ref(log)
     service.senders[1, 0].notify_subscribers()
     del log
     async with HttpServer(application) as server:

@@ -55,7 +55,6 @@ class ActivityFrame(msgspec.Struct, array_like=True):
 
     end_offset: int
     is_last: bool  # The sender has no later complete offset.
-    sent_at_ms: int
     has_dropped_events: bool
     has_unknown_types: bool
     # Of the activities up to the reader's offset, and up to `end_offset`. Replicas with equal ones are interchangeable.
@@ -64,6 +63,7 @@ class ActivityFrame(msgspec.Struct, array_like=True):
     activities: bytes
     keys: bytearray
     new_ids: bytes  # The encoded ID for each key of a new item.
+    clock_difference: int = 0  # The receiver's time minus the sender's, in seconds. The receiver sets it.
 
 
 def _sample_block(block: ActivityBlock) -> ActivityBlock:
@@ -184,7 +184,6 @@ class ActivityLog:
         return ActivityFrame(
             end_offset=max(end_offset, after_offset),
             is_last=end_offset == self.complete_offset,
-            sent_at_ms=live.clock.now_ms,
             has_dropped_events=self.lacks_events or (live.status.has_dropped_events and is_full),
             has_unknown_types=self.has_unknown_types,
             start_checksum=start_checksum,

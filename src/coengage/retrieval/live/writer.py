@@ -208,7 +208,7 @@ class LiveWriter:
         batch = ActivityBatch(
             keys.values.reshape(-1, KEYS_PER_ACTIVITY),
             np.frombuffer(frame.activities, ACTIVITY_BYTES),
-            round((now_ms - frame.sent_at_ms) / 1000),
+            frame.clock_difference,
         )
         max_step_count = MAX_STEP_COUNT if may_defer else len(self._backlog.steps)
         self._apply_batch(self._backlog.defer_removals(batch) if max_step_count else batch)

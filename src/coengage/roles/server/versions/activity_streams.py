@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable, Sequence
 
 import aiohttp
 import msgspec
 from aiohttp import web
 
-from coengage.core.clock import read_clock
+from coengage.core.clock import SteadyClock, read_clock
 from coengage.retrieval.live.activity_log import ActivityFrame, ActivityLog
 
 ACTIVITIES_PATH = "/v1/activities"
@@ -22,8 +23,8 @@ _DECODER = msgspec.msgpack.Decoder(ActivityFrame)
 class ActivitySender:
     """Streams one ActivityLog to its subscribers."""
 
-    def __init__(self, log: ActivityLog) -> None:
-        self._log = log
+    def __init__(self, log: ActivityLog, clock: SteadyClock) -> None:
+        self._log, self._clock = log, clock
         self._is_replayed = self._is_closed = False
         self._progress = asyncio.Event()
         self.transports: set[asyncio.Transport] = set()  # Of the subscribers.
@@ -31,7 +32,7 @@ class ActivitySender:
 
     def notify_subscribers(self) -> None:
         """Call this whenever a read of the log has been applied."""
-        self._is_replayed, self._cached_offsets = True, (-1, -1)  # A frame has the time at which it was encoded.
+        self._is_replayed, self._cached_offsets = True, (-1, -1)  # A frame has the flags of its encoding time.
         self._progress.set()
         self._progress.clear()
 
@@ -42,6 +43,8 @@ class ActivitySender:
             transport.abort()
 
     async def send_frames(self, socket: web.WebSocketResponse, offset: int) -> None:
+        """A text message with the time of the live state precedes the frames."""
+        await socket.send_str(str(self._clock.get_time_ms()))
         heartbeat_time = 0.0
         while not self._is_closed:
             is_behind = not self._is_replayed or offset > self._log.complete_offset  # It has no checksum for `offset`.
@@ -84,6 +87,7 @@ class ActivityStream:
         self,
         session: aiohttp.ClientSession,
         shard: int,
+        clock: SteadyClock,
         get_replicas: Callable[[], Sequence[str]],
         apply_frame: Callable[[ActivityFrame], Awaitable[None]],
     ) -> None:
@@ -94,6 +98,7 @@ class ActivityStream:
         )
         self.has_unknown_types = False
         self._checksum = 0
+        self._clock, self._clock_difference = clock, 0
         self.is_unreachable = False
         self.is_incomplete = False  # The last applied frame came from a replica that has dropped events.
         self._refused_frame_count = 0
@@ -137,9 +142,15 @@ class ActivityStream:
             self._refused_frame_count = 0
         return True
 
+    def _update_clock_difference(self, request_time_ms: int, sender_time_ms: int) -> None:
+        """Keep the difference unless the round trip disproves it, because a removal needs its engagement's shift."""
+        min_difference = math.floor((request_time_ms - sender_time_ms) / 1000)
+        max_difference = math.ceil((self._clock.get_time_ms() - sender_time_ms) / 1000)
+        self._clock_difference = min(max(self._clock_difference, min_difference), max_difference)
+
     async def _receive_from(self, address: str, on_progress: Callable[[], None]) -> bool:
         """Apply frames until the connection fails or is left. Return whether it was established."""
-        socket = None
+        socket, request_time_ms = None, self._clock.get_time_ms()
         try:
             async with asyncio.timeout(None) as interruption:
                 self._interruption = interruption
@@ -152,6 +163,9 @@ class ActivityStream:
                 )
                 self.is_unreachable = False
                 async for message in socket:
+                    if message.type == aiohttp.WSMsgType.TEXT:
+                        self._update_clock_difference(request_time_ms, int(message.data))
+                        continue
                     if message.type != aiohttp.WSMsgType.BINARY:
                         break
                     frame = _DECODER.decode(message.data)
@@ -163,6 +177,7 @@ class ActivityStream:
                         break
                     self._checksum, self.has_unknown_types = frame.end_checksum, frame.has_unknown_types
                     self._interruption, self._received_offset, self._failure_count = None, frame.end_offset, 0
+                    frame.clock_difference = self._clock_difference
                     await self._apply_frame(frame)
                     self._interruption, self.applied_offset = interruption, frame.end_offset
                     if frame.is_last:

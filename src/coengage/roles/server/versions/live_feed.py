@@ -88,7 +88,8 @@ class LiveFeed:
         """Continue with the peers of `version`, which must have the same graph."""
         self._version, self._sender_key = version, (version, self._loaded.shard)
         self._is_active.set()
-        self._resources.activities.senders[self._sender_key] = self._sender = ActivitySender(self._writer.activity_log)
+        self._sender = ActivitySender(self._writer.activity_log, self._clock)
+        self._resources.activities.senders[self._sender_key] = self._sender
         self._start_streams()
 
     def has_late_stream(self, max_lag: float) -> bool:
@@ -169,9 +170,9 @@ class LiveFeed:
         self._pending.clear()
 
     def _create_streams(self) -> list[ActivityStream]:
-        session = self._resources.session
+        session, apply_frame = self._resources.session, self._apply_remote_frame
         return [
-            ActivityStream(session, shard, functools.partial(self._get_replicas, shard), self._apply_remote_frame)
+            ActivityStream(session, shard, self._clock, functools.partial(self._get_replicas, shard), apply_frame)
             for shard in range(self._loaded.manifest.shard_count)
             if shard != self._loaded.shard
         ]
