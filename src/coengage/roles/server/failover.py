@@ -15,8 +15,9 @@ import msgspec
 from yarl import URL
 
 from coengage.config import Config
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import Problem, UnavailableError
 from coengage.core.tasks import start_task
+from coengage.events.schema import MAX_BODY_BYTES
 from coengage.retrieval.requests import Request
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.request_queue import Batch
@@ -26,6 +27,7 @@ from coengage.transport.peer_session import create_peer_session
 FAILOVER_PORT_OFFSET = 2
 PROBE_PATH, BATCH_PATH = "/current", "/batch"
 LAGGING_STATUS = 421
+_INVALID_INPUT_STATUSES = 400, 413, 415
 _PROBE_COUNT = 8
 _PROBE_INTERVAL = 0.5
 _MIN_RECHECK_INTERVAL = 0.05
@@ -45,6 +47,15 @@ class ForwardedResponses(msgspec.Struct):
     responses: list[bytes] = []
     degraded_count: int = 0
     is_stale: bool = False
+    invalid_rows: list[int] = []  # The indexes of the `responses` with status 400.
+
+
+class PeerRefusalError(UnavailableError):
+    """A peer has refused a request as invalid, with `problem`."""
+
+    def __init__(self, problem: Problem) -> None:
+        super().__init__(problem.detail)
+        self.problem = problem
 
 
 class ReadForwarder:
@@ -70,6 +81,17 @@ class ReadForwarder:
 
     async def forward_batch(self, batch: Batch, min_version: int | None) -> ForwardedResponses:
         body = msgspec.msgpack.encode(ForwardedBatch(min_version, batch.list_requests()))
+        if len(body) > MAX_BODY_BYTES:  # One request has under 2 MiB.
+            del body
+            middle = batch.size // 2
+            first = await self.forward_batch(batch.select_rows(range(middle)), min_version)
+            second = await self.forward_batch(batch.select_rows(range(middle, batch.size)), min_version)
+            return ForwardedResponses(
+                first.responses + second.responses,
+                first.degraded_count + second.degraded_count,
+                first.is_stale or second.is_stale,
+                first.invalid_rows + [middle + row for row in second.invalid_rows],
+            )
         async with self._request("POST", BATCH_PATH, body, {}, _READ_TIMEOUT) as response:
             return msgspec.msgpack.decode(await response.read(), type=ForwardedResponses)
 
@@ -89,7 +111,8 @@ class ReadForwarder:
         self, method: str, target: str, body: bytes, headers: dict[str, str], read_timeout: float
     ) -> AsyncGenerator[aiohttp.ClientResponse, None]:
         timeout = aiohttp.ClientTimeout(sock_connect=_TIMEOUT, sock_read=read_timeout)
-        for _ in range(_MAX_ATTEMPT_COUNT):
+        failure_count = 0
+        for _ in range(_MAX_ATTEMPT_COUNT + len(self._urls)):  # At a switch, many peers can start to forward too.
             url, response = await self._choose_url(), None
             try:
                 async with self._session.request(
@@ -98,14 +121,17 @@ class ReadForwarder:
                     if response.status == 200:
                         yield response
                         return
+                    if response.status in _INVALID_INPUT_STATUSES:
+                        raise PeerRefusalError(msgspec.json.decode(await response.read(), type=Problem))
                     if response.status != LAGGING_STATUS:
                         raise UnavailableError(f"{url} answered with status {response.status}")
                     self._current_urls.discard(url)
             except _PEER_ERRORS as error:
                 self._record_failure(url, error)
-                if response is not None:
+                failure_count += 1
+                if response is not None or failure_count == _MAX_ATTEMPT_COUNT:
                     raise UnavailableError(f"{url} did not answer: {error!r}") from error
-        raise UnavailableError(f"no current server answered in {_MAX_ATTEMPT_COUNT} attempts")
+        raise UnavailableError("no current server answered")
 
     def _record_failure(self, url: str, error: Exception) -> None:
         self._current_urls.discard(url)

@@ -13,11 +13,11 @@ from coengage.core.errors import (
     UnavailableError,
 )
 from coengage.roles.server.batching.batcher import Batcher
-from coengage.roles.server.failover import ReadForwarder
+from coengage.roles.server.failover import PeerRefusalError, ReadForwarder
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import Admission, HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.responses import decode_status
+from coengage.roles.server.http.responses import HttpError, decode_status
 from coengage.roles.server.http.route import ANY_KEY, Route, RouteTable
 from coengage.roles.server.main_requests import MainProcessClient
 from coengage.roles.server.metrics import UNKNOWN_ROUTE, Counter, SharedMetrics
@@ -101,9 +101,13 @@ class Router:
         """Return the first and the other chunks of the response, from a current server if this one lags."""
         lacked_memory = self.retriever.lacks_memory()
         if self.retriever.should_forward_reads():
-            with contextlib.suppress(UnavailableError):
-                chunks = self.forwarder.forward_read(request, is_bulk=route.response_limit > 0)
+            chunks = self.forwarder.forward_read(request, is_bulk=route.response_limit > 0)
+            try:
                 first_chunk = await anext(chunks)
+            except UnavailableError as error:
+                if lacked_memory and isinstance(error, PeerRefusalError):  # No local version can validate `request`.
+                    raise HttpError(error.problem.status, error.problem.detail) from None
+            else:
                 self.metrics.increment(Counter.FORWARDED_READS)
                 return first_chunk, chunks
         chunks = self.reads.answer_read(route, request)

@@ -2,12 +2,11 @@
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.tasks import start_task
-from coengage.retrieval.attributes.names import check_attribute_names
-from coengage.retrieval.attributes.store import Attributes
+from coengage.retrieval.attributes.names import find_name_errors
 from coengage.retrieval.engine import RequestGroup
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import MAX_BATCH_SIZE
@@ -15,7 +14,7 @@ from coengage.roles.server.batching.sender import OVERLOAD_ERROR, ResponseSender
 from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import NO_MIN_VERSION, Batch
-from coengage.roles.server.http.responses import convert_error
+from coengage.roles.server.http.responses import convert_error, decode_status
 from coengage.roles.server.metrics import Counter
 from coengage.roles.server.retriever import Retriever, ServingSnapshot
 
@@ -70,17 +69,16 @@ class Responder:
         try:
             result = await self._forwarder.forward_batch(batch, _decode_min_version(min_version))
         except UnavailableError:
-            # The other server refuses the whole batch if one request misspells an attribute.
-            snapshot, size = self._retriever.get_snapshot(min_version=0), batch.size
-            if snapshot:
-                batch = self._refuse_misspelled_names(batch, snapshot.loaded.engine.shard.live.attributes)
-            if batch.size == size:
-                self._answer_by_version(batch, may_forward=False)
-            elif batch.size:
-                await self._forward_requests(batch, min_version)
+            self._answer_by_version(batch, may_forward=False)
             return
-        self._sender.send_copies(batch, result.responses)
         self._metrics.increment(Counter.FORWARDED_READS, batch.size)
+        responses = result.responses
+        if result.invalid_rows:
+            errors = {row: InvalidInputError(decode_status(responses[row])[1]) for row in result.invalid_rows}
+            batch = self._refuse_invalid_rows(batch, errors)
+            responses = [response for row, response in enumerate(responses) if row not in errors]
+        if batch.size:
+            self._sender.send_copies(batch, responses)
         self._count_flags(result.degraded_count, batch.size * result.is_stale)
 
     def _answer_by_version(self, batch: Batch, may_forward: bool = True) -> None:
@@ -116,7 +114,8 @@ class Responder:
         self._metrics.increment(Counter.BATCHES)
         groups = engine.group_requests(batch.records)
         if engine.has_unknown_name():
-            batch = self._refuse_misspelled_names(batch, engine.shard.live.attributes)
+            errors = find_name_errors(engine.shard.live.attributes, batch.list_requests())
+            batch = self._refuse_invalid_rows(batch, errors)
             groups = engine.group_requests(batch.records)
         remote_count = sum([len(group.rows) for group in groups if group.shard != own_shard])
         is_remote = engine.needs_rounds or 4 * remote_count > batch.size
@@ -128,17 +127,11 @@ class Responder:
             else:
                 self._sender.refuse_requests(requests, OVERLOAD_ERROR)
 
-    def _refuse_misspelled_names(self, batch: Batch, attributes: Attributes) -> Batch:
+    def _refuse_invalid_rows(self, batch: Batch, errors: Mapping[int, InvalidInputError]) -> Batch:
         """Return the other requests."""
-        valid_rows = []
-        for row, request in enumerate(batch.list_requests()):
-            try:
-                check_attribute_names(attributes, request)
-            except InvalidInputError as error:
-                self._sender.refuse_requests(batch.select_rows([row]), error)
-            else:
-                valid_rows.append(row)
-        return batch.select_rows(valid_rows)
+        for row, error in errors.items():
+            self._sender.refuse_requests(batch.select_rows([row]), error)
+        return batch.select_rows(row for row in range(batch.size) if row not in errors)
 
     def _answer_group(self, batch: Batch, group: RequestGroup, snapshot: ServingSnapshot) -> Exchange[None]:
         engine, is_own_shard = snapshot.loaded.engine, group.shard == snapshot.loaded.shard
