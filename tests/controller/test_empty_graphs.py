@@ -8,29 +8,31 @@ import pytest
 
 from coengage import Client
 from coengage.core.errors import CoengageError
+from coengage.core.manifest import RowTotals
 from coengage.etcd.client import EtcdClient
 from coengage.log.retractions import EventRange
 from coengage.publication.progress import BuildError
 from coengage.publication.store import SnapshotReader, encode_aggregates, read_aggregates
+from coengage.roles.controller.published_window import infer_after_offset
 from tests.controller.test_aggregates import Builder, append_day
 from tests.controller.test_event_copies import create_config
 from tests.controller.test_removal_builds import SMALL_CLUSTER, create_events
 from tests.support.cluster import LocalCluster
 from tests.support.memory_log import MemoryCut, MemoryLog
+from tests.support.publication_simulation import create_graph
 from tests.support.waiting import wait_until
 
 
 @pytest.fixture
 def cluster(tmp_path):
     """Its graph has 2 events, which were older than the history window at their cut."""
-    config = {"build": {"history_window": "32ms"}}
+    config = {"build": {"history_window": "32ms"}, "events": {"weights": {"click": 1, "impression": 0}}}
     with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
         client.send_events(create_events("ana"), backfill=True)
         wait_until(lambda: client.get_status()["version"], "the first version", 600)
         yield cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="graphs5-1: retracted rows count as readable rows")
 def test_retraction_of_most_rows_publishes_no_empty_graph_while_the_others_are_unreadable(tmp_path, monkeypatch):
     def read_newest_rows(cut, slots):
         segments = [segment for segment in cut.event_segments if segment.last_offset == offset]
@@ -49,7 +51,6 @@ def test_retraction_of_most_rows_publishes_no_empty_graph_while_the_others_are_u
     assert builder.aggregates.event_count > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="graphs5-2: a retracted segment prevents a backdated cut")
 def test_retraction_of_all_events_in_the_window_keeps_the_served_events(cluster):
     with Client(cluster.url) as client:
         client.retract_events(first_offset=client.send_events(create_events("wrong")).offset)
@@ -58,7 +59,33 @@ def test_retraction_of_all_events_in_the_window_keeps_the_served_events(cluster)
         assert client.get_similar_items("tent").items == ["item-of-ana"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="graphs5-3: release 0.5.0 stored no after_offset")
+def test_window_with_only_unused_events_keeps_the_graph_and_publishes_a_deletion(cluster):
+    with Client(cluster.url) as client:
+        client.send_events(create_events("bo"))
+        assert client.build()["event_count"] == 2
+        client.send_events([{"user_id": user, "item_id": "ad", "event_type": "impression"} for user in ("cy", "di")])
+        with pytest.raises(CoengageError, match=r"no event was saved .* without a positive weight"):
+            client.build()
+        client.delete_users(["cy"])
+        assert client.build()["event_count"] == 3
+        assert client.get_similar_items("tent").items == ["item-of-bo"]
+        client.delete_users(["bo"])
+        assert client.build()["event_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("earlier_offsets", "first_offset", "history_complete", "expected"),
+    [([], 5, True, 4), ([8], 5, True, 8), ([2], 5, True, 4), ([8], 15, False, 8), ([8], None, True, 8)],
+)
+def test_inferred_window_has_the_offsets_that_the_graph_has_read(
+    earlier_offsets, first_offset, history_complete, expected
+):
+    graphs = [replace(create_graph(str(offset), 1), log_offset=offset) for offset in [*earlier_offsets, 20]]
+    rows_read = RowTotals(first_offset, 1, "") if first_offset else None
+    graphs[-1] = replace(graphs[-1], rows_read=rows_read, history_complete=history_complete)
+    assert infer_after_offset(graphs) == expected
+
+
 def test_retraction_after_an_upgrade_keeps_the_served_events(cluster):
     async def clear_after_offset():
         async with EtcdClient(cluster.config) as etcd:

@@ -4,6 +4,7 @@ from dataclasses import replace
 from unittest.mock import Mock
 
 import msgspec
+import pyarrow as pa
 import pytest
 
 from coengage.core.errors import UnavailableError
@@ -11,6 +12,9 @@ from coengage.log.retractions import EventRange
 from coengage.publication.progress import BuildError
 from tests.controller.test_aggregates import Builder, append_day
 from tests.controller.test_event_copies import create_config
+from tests.controller.test_unused_types import append_impressions
+from tests.controller.test_unused_types import create_config as create_impression_config
+from tests.support.graph_reference import ACKNOWLEDGED_AT, create_topic_events
 from tests.support.memory_log import MemoryCut, MemoryLog
 
 
@@ -55,3 +59,42 @@ def test_retraction_in_an_outage_publishes_no_empty_graph(tmp_path, monkeypatch,
         builder.update_aggregates(config, now_ms, is_overdue=True)
     builder.update_aggregates(config, append_day(log, 3), is_overdue=True)
     assert builder.aggregates.event_count > 0
+
+
+def fail_first_segment(monkeypatch):
+    def read_later_rows(cut, slots):
+        segments = [segment for segment in cut.event_segments if segment.last_offset > 1]
+        if segments != cut.event_segments and not cut.skip_damaged:
+            raise BuildError("merge", "log.archive lacks a file")
+        return read_rows(replace(cut, event_segments=segments), slots)
+
+    read_rows = MemoryCut.read_rows
+    monkeypatch.setattr(MemoryCut, "read_rows", read_later_rows)
+
+
+@pytest.mark.parametrize("is_unmounted", [False, True])
+def test_unused_events_justify_no_graph_without_the_archive(tmp_path, monkeypatch, is_unmounted):
+    builder, config = Builder(tmp_path, log := MemoryLog()), create_impression_config(100_000)
+    now_ms = append_day(log, 0)
+    log.tables = {msgspec.structs.replace(key, name="bundle-1/1.index"): rows for key, rows in log.tables.items()}
+    builder.update_aggregates(config, now_ms)
+    builder.lose_parts(lambda index: True)
+    append_impressions(log, 0)
+    fail_first_segment(monkeypatch)
+    archive_error = UnavailableError("no valid owner.json") if is_unmounted else None
+    monkeypatch.setattr(MemoryCut, "check_archive", Mock(side_effect=archive_error))
+    with pytest.raises(BuildError, match="no valid owner" if is_unmounted else "cannot read most rows"):
+        builder.update_aggregates(config, now_ms, is_overdue=True)
+
+
+def test_retraction_that_keeps_most_events_does_not_wait_for_unreadable_copies(tmp_path, monkeypatch):
+    builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100_000)
+    events = create_topic_events(200, 100, 2000, seed=0)
+    log.append_events(pa.concat_tables([events] * 3), ACKNOWLEDGED_AT)
+    log.append_events(events, ACKNOWLEDGED_AT)
+    builder.update_aggregates(config, now_ms := append_day(log, 1, event_count=100))
+    event_count = builder.aggregates.event_count
+    log.retract_events(EventRange(log.offset, log.offset))
+    fail_first_segment(monkeypatch)
+    builder.update_aggregates(config, now_ms, is_overdue=True)
+    assert builder.aggregates.event_count == event_count - 100

@@ -36,6 +36,7 @@ class AggregateMerger:
     def __init__(self, executor: Executor, config: Config, event_budget: float, aggregates: StoredAggregates) -> None:
         """`aggregates` has this build's rule. Its files belong to an earlier build, and are not deleted."""
         self.aggregates = aggregates
+        self.has_used_rows = False  # In any merge so far.
         self._executor, self._config, self._event_budget = executor, config, event_budget
         self._results: dict[int, MergeResult] = {}  # The last of each part.
         self._round_count = 0
@@ -75,6 +76,7 @@ class AggregateMerger:
             offset = min(parts[index].unread_offset, unread_offset)
             parts[index] = AggregatePart(result.file, result.event_count, offset)
             self._results[index] = result
+            self.has_used_rows |= result.has_used_rows
         self.aggregates = self._lower_limit(replace(stored, parts=tuple(parts)))
         replaced_files = () if is_first else set(stored.files) - set(self.aggregates.files)
         split_files = [file for split in splits.values() for file in split.files]

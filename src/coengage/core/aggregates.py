@@ -54,5 +54,10 @@ class StoredAggregates:
         return sum(part.event_count for part in self.parts)
 
     @property
+    def used_event_count(self) -> int:
+        """The events whose type has a positive weight."""
+        return sum(self.level_counts[: MAX_USED_LEVEL + 1])
+
+    @property
     def unread_offset(self) -> int:
         return max(part.unread_offset for part in self.parts)

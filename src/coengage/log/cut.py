@@ -158,10 +158,11 @@ async def open_cut(
     leader_condition: Compare,
     published_log_offset: int,
     published_rule: RetentionRule | None = None,
+    must_backdate: bool = False,
 ) -> AsyncIterator[LogCut]:
     """Cut the log at its newest offset. The cut's files are kept until exit, or until the next cut is opened.
 
-    If the history window has no segment, the cut is backdated to the time and the window of `published_rule`.
+    With `must_backdate`, or if the history window has no segment, it gets the time and the window of `published_rule`.
     """
     previous_pin = await etcd.get(PIN_KEY)
     # All files are pinned first, so that none is collected between reading the catalog and pinning its names.
@@ -179,13 +180,12 @@ async def open_cut(
                 expiry_ms = min(expiry_ms, source_time_ms + int(1000 * seconds))
         window, event_segments = select_window(config, catalog.history_segments, published_log_offset, expiry_ms)
         time_ms, is_backdated = now.earliest_ms, False
-        if (rule := published_rule) and config.build.history_window and not event_segments:
+        if (rule := published_rule) and config.build.history_window and (must_backdate or not event_segments):
             time_ms, is_backdated = rule.cut_time_ms, True
-            after_offset = published_log_offset - 1 if rule.after_offset is None else rule.after_offset
             # After a restore, a window can start earlier than its length before the cut.
             end_ms = rule.first_epoch * rule.epoch_ms + math.ceil(1000 * config.build.history_window)
             expiry_ms = min(end_ms, time_ms) if rule.epoch_ms else time_ms
-            window, event_segments = select_window(config, catalog.history_segments, after_offset, expiry_ms)
+            window, event_segments = select_window(config, catalog.history_segments, rule.after_offset or 0, expiry_ms)
         deletion_segments = catalog.deletion_segments
         hash_key = await get_hash_key(etcd) if deletion_segments else b""
         pinned_segments = event_segments + deletion_segments + catalog.retraction_segments

@@ -210,6 +210,7 @@ class MergeResult(NamedTuple):
     segment_totals: NDArray[np.uint64]  # As in SplitResult. Empty if the rows came from `split_files`.
     level_id_bytes: NDArray[np.int64]
     has_values: bool
+    has_used_rows: bool  # Whether a row that passed the filter has a type with a positive weight.
 
 
 def _remove_outdated(events: EventSet, stored_offset: int, first_epoch: int, row_filter: RowFilter) -> EventSet:
@@ -245,6 +246,8 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
         tables = list(_read_log(inputs.rows, slots, row_filter, totals))
     events = create_event_set(_concatenate_tables(tables), rule.epoch_ms)
     del tables
+    used_types = [name for name in inputs.event_types if rule.lifetimes.get(name, 1)]
+    has_used_rows = bool(mark_listed_types(events, used_types).any())
     stored = _read_parts(store, inputs.stored_files, part, inputs.part_count)
     if (stored_offset := inputs.stored_offset) is not None:
         is_in_window = rule.after_offset is not None and stored_offset > rule.after_offset  # The cut is backdated.
@@ -262,6 +265,5 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
     level_id_bytes = np.bincount(levels, id_bytes * is_counted, MAX_LEVEL + 1).astype(np.int64)
     events = events.select_entries(levels <= inputs.max_level)
     file = write_part(store, inputs.name, part, events)
-    return MergeResult(
-        file, len(events.entries.users), level_counts, totals, level_id_bytes, bool(events.entries.values.any())
-    )
+    has_values = bool(events.entries.values.any())
+    return MergeResult(file, len(events.entries.users), level_counts, totals, level_id_bytes, has_values, has_used_rows)

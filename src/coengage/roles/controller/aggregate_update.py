@@ -156,14 +156,16 @@ def update_aggregates(
     has_event_changes = bool(new_segments) or cut.is_changed_by_retraction(published_offset)
     for segments in _split_rounds(new_segments, event_budget):
         merge_segments(segments, stored_offset, stored_offset)
-    has_new_events = bool(new_segments) and merger.aggregates.event_count > 0  # All new rows may be retracted.
+    has_new_events = merger.has_used_rows  # All new rows may be retracted, deleted or of unused types.
     merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset, rank_version=RANK_VERSION)
     read_old_segments()
     stored = merger.aggregates
     unreadable_count = sum(segment.row_count - row_count for segment, row_count in read_counts.items())
-    # As in an outage of the archive, only new events justify a graph that lacks most rows.
-    if not has_new_events and unreadable_count > max(stored.event_count, read_count := sum(read_counts.values())):
-        raise BuildError("merge", f"the workers cannot read most rows of the log: {unreadable_count=}, {read_count=}")
+    # As in an outage of the archive, only new events justify a graph that may have lost most events to unreadable rows.
+    used_count = stored.used_event_count
+    is_halved = previous is None or previous.used_event_count > 2 * used_count
+    if not has_new_events and is_halved and unreadable_count > used_count:
+        raise BuildError("merge", f"the workers cannot read most rows of the log: {unreadable_count=}, {used_count=}")
     # A backdated window can have events that log.retention has deleted.
     if previous and not cut.is_backdated and (event_count := stored.event_count) > cut.row_count:
         # Release 0.5.0 recorded neither the segments that it gave up, nor those that it expired early.

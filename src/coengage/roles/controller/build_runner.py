@@ -18,7 +18,7 @@ from coengage.build.executors.dask_scheduler import BuildScheduler, CachedAttemp
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.tuning.planning import HoldoutCache
 from coengage.config import Config
-from coengage.core.aggregates import RetentionRule, StoredAggregates
+from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
@@ -67,6 +67,7 @@ from coengage.roles.controller.deadline import (
 )
 from coengage.roles.controller.event_budget import choose_default_budget, choose_graph_budget
 from coengage.roles.controller.leadership import Leadership
+from coengage.roles.controller.published_window import read_published_rule
 from coengage.roles.controller.quality_gate import QualityGate, exclude_retracted, exclude_rolled_back
 from coengage.roles.controller.server_memory import estimate_version_memory
 from coengage.roles.controller.switch_driver import PUBLICATION_STAGE, RetractedGraphError, SwitchDriver
@@ -87,6 +88,10 @@ logger = structlog.get_logger(__name__)
 
 class _LateBuildError(Exception):
     """The running stages would miss the deadline."""
+
+
+class _EmptyWindowError(Exception):
+    """The history window has segments, but no event that a graph uses. The build needs a backdated cut."""
 
 
 def check_manifest(manifest: Manifest, row_count: int, shard_count: int) -> None:
@@ -234,12 +239,14 @@ class BuildRunner:
             return None
 
     async def _build_with_restarts(self, reason: str, request_id: int) -> GraphSummary:
-        loss_count = 0
+        loss_count, must_backdate = 0, False
         while True:
             try:
-                return await self._build_and_publish(reason, request_id)
+                return await self._build_and_publish(reason, request_id, must_backdate)
+            except _EmptyWindowError:
+                must_backdate = True
             except RetractedGraphError:
-                reason = "retraction"
+                reason, must_backdate = "retraction", False
             except FilesLostError as error:
                 if (loss_count := loss_count + 1) > MAX_RESTARTS:
                     raise
@@ -256,7 +263,13 @@ class BuildRunner:
             retraction.offset > current.graph.log_offset for retraction in cut.retractions
         )
 
-    async def _build_and_publish(self, reason: str, request_id: int) -> GraphSummary:
+    def _check_empty_window(self, cut: LogCut, cut_clock_time: float, cause: str = "") -> None:
+        """Fail the build unless a graph is needed without new events."""
+        self._empty_cut_time, window = cut_clock_time, self._config.build.history_window
+        if not self._must_replace_graph(cut):
+            raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s{cause}")
+
+    async def _build_and_publish(self, reason: str, request_id: int, must_backdate: bool) -> GraphSummary:
         build_id = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:8]}"
         build_id += get_build_suffix(await self._leadership.etcd.read_cluster_id())
         aggregates_id = build_id + AGGREGATES_SUFFIX
@@ -271,12 +284,10 @@ class BuildRunner:
         cut_clock_time = read_clock()
         deadline, graph_age = self._config.build.freshness_deadline, self._switch_driver.get_newest_age() or 0.0
         condition = self._leadership.leader_condition
-        published_rule = await self._read_retention_rule(graphs[-1]) if graphs else None
-        async with open_cut(self._config, self._etcd, condition, published_offset, published_rule) as cut:
-            if cut.is_backdated:
-                self._empty_cut_time, window = cut_clock_time, self._config.build.history_window
-                if not self._must_replace_graph(cut):
-                    raise BuildError(INPUT_STAGE, f"no event was saved within build.history_window={window:g}s")
+        rule = await read_published_rule(self._etcd, graphs) if graphs else None
+        async with open_cut(self._config, self._etcd, condition, published_offset, rule, must_backdate) as cut:
+            if cut.is_backdated and not must_backdate:
+                self._check_empty_window(cut, cut_clock_time)
             self._cut, event_age = cut, min(graph_age, cut_clock_time - self._empty_cut_time)
             recent_graphs = exclude_retracted(self.status.recent_graphs, cut, published_offset)
             await self._disks.prepare_build(build_id, aggregates_id, has_failed=self.status.failure_count > 0)
@@ -302,6 +313,11 @@ class BuildRunner:
             )
             aggregates = await self._update_aggregates(aggregates_id, update, previous)
             self.status = replace(self.status, default_event_budget=default_budget)
+        may_expire_events = graphs and cut.epoch_ms and (graphs[-1].user_count or not graphs[-1].history_complete)
+        if may_expire_events and not cut.is_backdated and not aggregates.used_event_count:
+            cause = ", except retracted or deleted ones, and types without a positive weight in events.weights"
+            self._check_empty_window(cut, cut_clock_time, cause)
+            raise _EmptyWindowError
         start_time = read_clock()
         allowed_seconds = get_allowed_seconds(
             deadline, event_age, start_time - cut_clock_time, self._get_cut_interval()
@@ -388,10 +404,6 @@ class BuildRunner:
         client, workers = self._scheduler.exchange.client, self._scheduler.get_responsive_workers()
         listings = dict(zip(workers, await asyncio.gather(*map(list_names, workers)), strict=True))
         return not all(await map_concurrently(may_have_copy, manifest.serving_files, len(workers) + 1))
-
-    async def _read_retention_rule(self, graph: GraphSummary) -> RetentionRule:
-        stored = await read_aggregates(self._etcd, graph.build_id)
-        return stored.rule if stored else RetentionRule(graph.cut_time_ms, {})
 
     async def _locate_aggregates(self, build_id: str, reason: str) -> StoredAggregates | None:
         if (stored := await read_aggregates(self._etcd, build_id)) is None:
