@@ -3,12 +3,13 @@
 import pytest
 
 from coengage.cli.node_files import override_config
+from coengage.core.directory_owner import CLAIM_FILE_NAME
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Delete, Put
 from coengage.log.archive import claim
 from coengage.log.archive.archiver import Archiver
 from coengage.log.archive.state import read_archive_state
-from coengage.log.archive.store import CLAIM_FILE_NAME, Archive
+from coengage.log.archive.store import Archive
 from coengage.log.catalog import read_catalog
 from coengage.log.losses import encode_recovery
 from tests.support.archived_log import ALL_OFFSETS

@@ -11,6 +11,7 @@ import msgspec
 import structlog
 
 from coengage.cli.directory_history import track_original_directory
+from coengage.cli.merged_claim import check_merged_claim, renew_merged_claim
 from coengage.cli.node_directories import (
     check_merged_location,
     check_unshared_segments,
@@ -137,6 +138,8 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
         watcher = tasks.create_task(_watch_peers(config, process_membership.identity.conflicts_with))
         owners = await _check_storage_data(config, owner, own_index)
         watcher.cancel()
+        if merged_directory := get_merged_directory(config):
+            tasks.create_task(renew_merged_claim(config, merged_directory, own_index))
         await _hold_directories(owners)
 
 
@@ -173,6 +176,7 @@ async def _check_storage_data(
                 read_owner(merged_directory), merged_directory, f"{SEGMENTS_PREFIX}{MERGED_DIRECTORY}/"
             ):
                 raise _create_refusal("log.merged_directory", merged_directory, record)
+            await check_merged_claim(etcd, merged_directory, own_index)
             owners[merged_directory] = new_owner
             new_owner = msgspec.structs.replace(new_owner, merged_directory=str(merged_directory))
     return owners | {directory: new_owner}

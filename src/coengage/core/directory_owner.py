@@ -15,7 +15,8 @@ from coengage.core.identity import ClusterIdentity
 
 OWNER_FILE_NAME = "owner.json"
 LOCK_FILE_NAME = "lock"
-OWNERSHIP_FILE_NAMES = (OWNER_FILE_NAME, LOCK_FILE_NAME)
+CLAIM_FILE_NAME = "claim"  # See claims.py.
+OWNERSHIP_FILE_NAMES = (OWNER_FILE_NAME, LOCK_FILE_NAME, CLAIM_FILE_NAME)
 
 
 class DirectoryOwner(msgspec.Struct, frozen=True):

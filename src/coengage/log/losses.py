@@ -1,12 +1,14 @@
 """An operator's requests to give up damaged segments, and the records of the rows that the log has lost."""
 
+import contextlib
 import secrets
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Literal
 
 import msgspec
 
-from coengage.etcd.client import Delete, EtcdClient, Operation, Put
+from coengage.core.errors import UnavailableError
+from coengage.etcd.client import Delete, EtcdClient, Operation, Put, Range
 from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
 from coengage.log.records import RecordType
 from coengage.log.segment import Segment
@@ -14,6 +16,7 @@ from coengage.log.segment import Segment
 GIVE_UP_PREFIX = "/log/give-up/"  # + segment name, with an empty value. The leading controller executes it.
 _LOSSES_PREFIX = "/log/losses/"  # + segment name.
 RECOVERIES_PREFIX = "/log/recoveries/"  # + a random ID.
+_FORGOTTEN_PREFIX = "/log/forgotten-originals/"  # + a path, with an empty value.
 
 
 class Loss(msgspec.Struct, frozen=True):
@@ -51,9 +54,23 @@ async def encode_recovery(etcd: EtcdClient, original_directories: tuple[str, ...
 
 
 async def read_recovered_originals(etcd: EtcdClient) -> set[str]:
-    """Return the `original_directories` of all recoveries."""
-    items = (await etcd.range(RECOVERIES_PREFIX, prefix=True)).items
-    return {path for item in items for path in msgspec.json.decode(item.value, type=_PossibleLoss).original_directories}
+    """Return the `original_directories` of all recoveries, except those that were forgotten since."""
+    reads = [Range(prefix, prefix=True) for prefix in (RECOVERIES_PREFIX, _FORGOTTEN_PREFIX)]
+    recoveries, forgotten = (await etcd.txn([], reads)).ranges
+    revisions = {item.key.removeprefix(_FORGOTTEN_PREFIX): item.mod_revision for item in forgotten.items}
+    return {
+        path
+        for item in recoveries.items
+        for path in msgspec.json.decode(item.value, type=_PossibleLoss).original_directories
+        if revisions.get(path, 0) < item.mod_revision
+    }
+
+
+async def forget_recovered_originals(etcd: EtcdClient, paths: Collection[str]) -> None:
+    """Record that no storage node has one of `paths` as its original, so that later checks don't need all nodes."""
+    if paths:
+        with contextlib.suppress(UnavailableError):  # A backup must work while etcd refuses writes.
+            await etcd.txn([], [Put(_FORGOTTEN_PREFIX + path, b"") for path in paths], idempotent=True)
 
 
 async def read_loss_offsets(etcd: EtcdClient) -> dict[str, int]:

@@ -14,7 +14,7 @@ from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
 from coengage.log.catalog import NEWEST_DELETION_KEY, Catalog, count_segments, read_catalog
 from coengage.log.forecast import LogForecast, LogGrowth, forecast_limit
-from coengage.log.losses import read_recovered_originals
+from coengage.log.losses import forget_recovered_originals, read_recovered_originals
 from coengage.log.records import RecordType
 from coengage.log.segment import WRITTEN_DIRECTORY
 from coengage.transport.files.client import FileClient
@@ -107,7 +107,11 @@ async def read_storage_health(files: FileClient, timeouts: Mapping[str, float]) 
 
 
 async def read_original_directories(config: Config, etcd: EtcdClient) -> tuple[str, ...]:
-    """Return the storage nodes' `original_directory`, if most that answer have one, or a recovery continued from it."""
+    """Return the directories from which the cluster may have been copied.
+
+    That is none only if a majority of all storage nodes reports no `original_directory`, and those from which a
+    recovery continued are known to be gone. A node that doesn't answer is never evidence for either.
+    """
     recovered_originals = await read_recovered_originals(etcd)
     directories: list[str] = []
     async with FileClient(config) as files:
@@ -117,13 +121,17 @@ async def read_original_directories(config: Config, etcd: EtcdClient) -> tuple[s
             for read in asyncio.as_completed(reads):
                 directories += [health.original_directory for health in (await read).values() if health]
                 if directories.count("") >= config.cluster.majority and not recovered_originals:
-                    break
+                    return ()
         finally:
             await cancel_tasks(*reads)
-    if not directories:
-        raise UnavailableError("no storage node answers")
-    is_copy = 2 * directories.count("") < len(directories) or not recovered_originals.isdisjoint(directories)
-    return tuple(sorted(filter(None, directories))) if is_copy else ()
+    if len(directories) == len(reads):
+        await forget_recovered_originals(etcd, recovered_originals.difference(directories))
+        recovered_originals.intersection_update(directories)
+    if directories.count("") >= config.cluster.majority and not recovered_originals:
+        return ()
+    if originals := recovered_originals.union(filter(None, directories)):
+        return tuple(sorted(originals))
+    raise UnavailableError(f"only {len(directories)} of the {len(reads)} storage nodes answer")
 
 
 def combine_log_status(health: Mapping[str, StorageHealth | None], stored: LogStatus | None) -> LogStatus | None:

@@ -12,11 +12,12 @@ from typing import Literal, NoReturn
 import msgspec
 
 from coengage.config import Config
+from coengage.core.claims import decode_claim, encode_claim
 from coengage.core.clock import read_clock
+from coengage.core.directory_owner import CLAIM_FILE_NAME
 from coengage.core.errors import CoengageError, UnavailableError
-from coengage.core.files import compute_checksum
 from coengage.etcd.client import Compare, EtcdClient, Put, Range
-from coengage.log.archive.store import CLAIM_FILE_NAME, Archive
+from coengage.log.archive.store import Archive
 from coengage.log.epoch import CommitRejectedError
 from coengage.log.losses import RECOVERIES_PREFIX
 from coengage.log.status import read_original_directories
@@ -64,8 +65,7 @@ class ArchiveClaim:
         if not result.succeeded:
             raise CommitRejectedError("this controller no longer leads")
         claim = _Claim(self._key, result.ranges[0].items[0].version, await self._read_original_directories())
-        body = msgspec.json.encode(claim)
-        await self._archive.replace_file(CLAIM_FILE_NAME, b"\n".join([compute_checksum([body]).encode(), body]))
+        await self._archive.replace_file(CLAIM_FILE_NAME, encode_claim(claim))
 
     async def renew_claim(self) -> NoReturn:
         """Run during long steps, so that a copy from their time is outdated too."""
@@ -118,10 +118,6 @@ async def _read_claim(archive: Archive) -> _Claim | None:
     """Return None if the file is missing or damaged."""
     for _attempt in range(2):  # On S3, a concurrent replacement by a longer file truncates a read.
         with contextlib.suppress(CopyError):
-            checksum, _, body = (await archive.read_file(CLAIM_FILE_NAME)).partition(b"\n")
-            if checksum == compute_checksum([body]).encode():
-                try:
-                    return msgspec.json.decode(body, type=_Claim)
-                except msgspec.DecodeError as error:
-                    raise UnavailableError(f"a later release has claimed log.archive: {error}") from error
+            if claim := decode_claim(await archive.read_file(CLAIM_FILE_NAME), _Claim, "log.archive"):
+                return claim
     return None

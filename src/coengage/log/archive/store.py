@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
-from coengage.core.directory_owner import OWNER_FILE_NAME, DirectoryOwner, decode_owner, encode_owner
+from coengage.core.directory_owner import CLAIM_FILE_NAME, OWNER_FILE_NAME, DirectoryOwner, decode_owner, encode_owner
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum
 from coengage.core.identity import ClusterIdentity
@@ -22,7 +22,6 @@ from coengage.transport.files.client import CopyError, MissingFileError
 
 Result = TypeVar("Result")
 
-CLAIM_FILE_NAME = "claim"  # See claim.py.
 CONCURRENT_REQUESTS = 16
 _OWNER_TIMEOUT = 10.0  # PyArrow itself retries a request to a stalled S3 server for 100 s.
 CALL_TIMEOUT = 20.0  # Plus the time of a transfer at MIN_BYTES_PER_SECOND.

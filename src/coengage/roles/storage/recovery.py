@@ -78,6 +78,8 @@ async def prepare_recovery(
     original_paths = tuple(node.original_directory for node in health.values() if node and node.original_directory)
     if len(listings) < len(addresses):
         raise UnavailableError(f"only {len(listings)} of the {len(addresses)} remaining storage nodes list their files")
+    if not all(health.values()):
+        raise UnavailableError("a remaining storage node does not report whether its data directory is a copy")
     for segment in catalog.segments:
         names = segment.name, segment.name.partition("/")[0] + "/", "/"  # An unreadable directory may hold it.
         if not any(name in listing for name in names for listing in listings.values()):

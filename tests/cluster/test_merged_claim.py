@@ -1,0 +1,86 @@
+"""A storage node uses log.merged_directory only if its cluster knows the last use of that directory."""
+
+import json
+import shutil
+import tempfile
+
+import pytest
+
+from coengage.cli.merged_claim import check_merged_claim
+from coengage.etcd.client import EtcdClient
+from coengage.etcd.cluster_record import ForeignClusterError
+from coengage.log.losses import encode_recovery
+from tests.support.cluster_storage import StorageCluster, restore_old_disk, save_disk
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def config(tmp_path):
+    with tempfile.TemporaryDirectory(dir="/tmp") as sockets:
+        yield {"log": {"merged_directory": str(tmp_path / "merged")}, "cluster": {"etcd_socket_directory": sockets}}
+
+
+def wait_for_claim(root, old_content=b""):
+    path = root / "merged/storage-0/claim"
+    wait_until(lambda: path.exists() and path.read_bytes() != old_content, "a new claim", 60)
+    return path
+
+
+def run_node(directory, config):
+    """Return the path of the claim, once the node has replaced it."""
+    old_content = b"".join(path.read_bytes() for path in directory.parent.glob("merged/*/claim"))
+    with StorageCluster(directory, 1, config) as cluster:
+        wait_until((cluster.get_data_directory(0) / "owner.json").exists, "the owner file", 60)
+        return wait_for_claim(directory.parent, old_content)
+
+
+def test_copy_does_not_start_with_the_merged_directory_of_a_moved_original(tmp_path, config):
+    run_node(tmp_path / "original", config)
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    path = run_node((tmp_path / "original").rename(tmp_path / "moved"), config)
+    with pytest.raises(AssertionError, match="another copy"), StorageCluster(tmp_path / "copy", 1, config):
+        pass
+    path.unlink()
+    run_node(tmp_path / "copy", config)
+    with pytest.raises(AssertionError, match="another copy"), StorageCluster(tmp_path / "moved", 1, config):
+        pass
+
+
+async def test_snapshot_of_a_running_node_is_refused_until_a_recovery(tmp_path, config):
+    with StorageCluster(tmp_path / "original", 1, config) as original:
+        wait_until((original.get_data_directory(0) / "owner.json").exists, "the owner file", 60)
+        path = wait_for_claim(tmp_path)
+        original.pause_node(0)
+        shutil.copytree(tmp_path / "original", tmp_path / "copy")
+        original.resume_node(0)
+        async with EtcdClient(original.config) as etcd:
+            for _ in range(100):
+                revision = await etcd.put("/key", b"", timeout=60)
+        wait_until(lambda: json.loads(path.read_text().splitlines()[1])["revision"] >= revision, "the renewal", 60)
+    shutil.rmtree(tmp_path / "original")
+    content = path.read_bytes()
+    with pytest.raises(AssertionError, match="another copy"), StorageCluster(tmp_path / "copy", 1, config):
+        pass
+    path.parent.rename(tmp_path / "unmounted")
+    with StorageCluster(tmp_path / "copy", 1, {"cluster": config["cluster"]}) as copy:
+        async with EtcdClient(copy.config) as etcd:
+            while await etcd.put("/key", b"", timeout=60) < json.loads(content.splitlines()[1])["revision"]:
+                pass
+            with pytest.raises(ForeignClusterError, match="another copy"):
+                await check_merged_claim(etcd, tmp_path / "unmounted", 0)
+            await etcd.txn([], [await encode_recovery(etcd)])
+    (tmp_path / "unmounted").rename(path.parent)
+    for _ in range(2):  # The second start follows a crash before the claim was replaced.
+        run_node(tmp_path / "copy", config).write_bytes(content)
+
+
+def test_node_with_an_old_disk_keeps_its_merged_directory(tmp_path, config):
+    with StorageCluster(tmp_path / "cluster", 3, {"log": config["log"]}) as cluster:
+        path = wait_for_claim(tmp_path)
+        save_disk(cluster, 0)
+        cluster.kill_node(0)
+        content = path.read_bytes()
+        restore_old_disk(cluster.get_data_directory(0))
+        cluster.start_node(0)
+        cluster.wait_until_ready()
+        assert wait_for_claim(tmp_path, content).read_bytes() != content
