@@ -119,7 +119,6 @@ def test_deleting_a_minority_of_many_buyers_sets_no_flag(emulate_release_0_5_0):
     assert scores["trend"] == pytest.approx(scores["reference"], rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removal5-3: the bounds ignore earlier bulk deletions")
 def test_accumulated_errors_of_bulk_deletions_set_the_flag():
     user_ids = list_ids("established", 40_000)
     recommender = fit_events(create_events(user_ids, list_ids("item", 5), 36_000_000))
@@ -130,3 +129,23 @@ def test_accumulated_errors_of_bulk_deletions_set_the_flag():
     if not recommender.recommend("visitor").pool_degraded:
         scores = get_scores(recommender)
         assert scores["reference"] == pytest.approx(scores.get("trend", 0), rel=0.25)
+
+
+def test_deleting_many_live_users_sets_no_flag_while_a_fifth_remains():
+    recommender, user_ids = fit_events([]), list_ids("live", 150_000)
+    recommender.send_events(create_events(user_ids, ["trend"]) + create_events(user_ids[:30_000], ["reference"]))
+    for start in range(30_000, len(user_ids), 10_000):
+        recommender.delete_users(user_ids[start : start + 10_000])
+    scores = get_scores(recommender)
+    assert scores["trend"] == pytest.approx(scores["reference"], rel=0.05)
+
+
+def test_rounding_errors_of_alternating_events_and_deletions_cancel():
+    """The count is so high that each event is rounded to 0 or 1 unit."""
+    recommender, user_ids = fit_events([]), list_ids("live", 40_000)
+    recommender.send_events(create_events(user_ids, ["trend"]) + create_events(user_ids, ["reference"]))
+    for user_id in list_ids("deleted", 1000):
+        recommender.send_events(create_events([user_id], ["trend"]))
+        recommender.delete_users([user_id])
+    scores = get_scores(recommender)
+    assert scores["trend"] == pytest.approx(scores["reference"], rel=0.005)

@@ -6,7 +6,7 @@ from coengage.index.histories import EQUAL_LEVELS
 from coengage.index.strengths import LEVELS_PER_OCTAVE
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32
-from coengage.retrieval.live.count_errors import CountErrors, record_errors, update_inexact_key
+from coengage.retrieval.live.count_errors import CountErrors, get_dither_offset, record_errors, update_inexact_key
 from coengage.retrieval.live.counters import (
     count_engagement,
     prefetch_counter,
@@ -115,7 +115,7 @@ def _apply_removal(live: LiveState, references: ItemReferences, activity: Activi
     is_estimated = activity.flags & ESTIMATED != 0
     levels = EQUAL_LEVELS * activity.count_level if is_live or is_estimated else activity.acknowledged_at
     errors, error_level = references.count_errors, activity.acknowledged_at if is_estimated else 0
-    record_errors(errors, live.counters, key, time, error_level, is_live)
+    record_errors(errors, live.counters, key, time, activity.count_level if is_live else error_level, is_live, dither)
     remove_engagement(live.counters, key, time, levels, user_count, is_live, dither)
     deleted_counts, shard_counts = references.deleted_counts, references.shard_counts
     if activity.flags & ONLY_OF_SHARD and shard_counts[key] != 0:
@@ -167,7 +167,8 @@ def _apply_engagement(
             activity.count_level + LEVELS_PER_OCTAVE * octaves,
             (activity.flags & FIRST_OF_PAIR) << octaves,
         )
-        count_engagement(live.counters, key, time, level, user_count, _get_dither(live, activity, key))
+        offset = get_dither_offset(references.count_errors, live.counters, key) if live.status.has_deleted_users else 0
+        count_engagement(live.counters, key, time, level, user_count, _get_dither(live, activity, key), offset)
     if activity.flags & ONLY_OF_SHARD:
         references.shard_counts[key] += 1
         if live.status.has_deleted_users and is_bit_set(live.items.orphaned, key):

@@ -21,20 +21,21 @@ from coengage.retrieval.live.items import is_bit_set, set_bit
 _TIME_ERROR, _SUM_ERROR = 1e-3, 4e-5
 _LOG_TOLERANCE = -2 * LOG_UNIT  # A quarter of a count.
 _MIN_TOLERANCE_OCTAVES = -1.0  # Less than one click.
+_OFFSET_STEP = 49471  # 2**16 over the plastic ratio.
 
 
 class CountErrors(Struct):
     """The arrays have a bound per half-life, which is stored like a count."""
 
     version_errors: Array[Int32]  # By `ItemCounter.version_row`.
-    total_errors: Array[Int32]  # By key: the rounding errors of a counter that has a live part.
+    total_errors: Array[Int32]  # By counter: the rounding errors since it got its live part.
     inexact_keys: Bytes  # A bitmap of the items with a bound above the tolerance.
 
 
 def create_count_errors(counters: Counters, key_count: int) -> CountErrors:
     return CountErrors(
         version_errors=allocate_array(Int32, SCALE_COUNT * len(counters.version_parts)),
-        total_errors=allocate_array(Int32, SCALE_COUNT * key_count),
+        total_errors=allocate_array(Int32, SCALE_COUNT * len(counters.items)),
         inexact_keys=allocate_array(UInt8, key_count // 8 + 4),
     )
 
@@ -45,30 +46,42 @@ def _get_min_tolerance(counters: Counters, scale: int) -> int:
 
 
 @compile_inline
-def _add_errors(left: int, right: int) -> int:
-    return max(left, right) + math.ceil(LOG_UNIT * math.log2(1 + 2.0 ** (-abs(left - right) / LOG_UNIT)))
+def _get_total_errors(errors: CountErrors, counters: Counters, key: int) -> Array[Int32]:
+    return errors.total_errors[SCALE_COUNT * (key & (len(counters.items) - 1)) :]
+
+
+@compile_inline
+def get_dither_offset(errors: CountErrors, counters: Counters, key: int) -> int:
+    """Return 0, or a value that removals change. They lower the user count, so its dithers alone would repeat."""
+    return _get_total_errors(errors, counters, key)[0] * _OFFSET_STEP
+
+
+@compile_inline
+def _add_errors(left: int, right: int, dither: int) -> int:
+    increment = LOG_UNIT * math.log2(1 + 2.0 ** (-abs(left - right) / LOG_UNIT))
+    return max(left, right) + math.floor(increment + dither / 65536)
 
 
 @compile_helper
 def record_errors(
-    errors: CountErrors, counters: Counters, key: int, time: int, error_level: int, is_live: bool
+    errors: CountErrors, counters: Counters, key: int, time: int, level: int, is_live: bool, dither: int
 ) -> None:
-    """Call this before `remove_engagement`. `error_level` bounds the error of the subtrahend, and is 0 if exact."""
-    counter = get_counter(counters, key)
+    """Call this before `remove_engagement`. `level` is a live subtrahend's. Otherwise it bounds the error, or is 0."""
+    counter, total_errors = get_counter(counters, key), _get_total_errors(errors, counters, key)
     if counter.key != key:
         return
     log_share = int(LOG_UNIT * math.log2(_TIME_ERROR + _SUM_ERROR * math.sqrt(counter.user_count)))
     for scale in range(SCALE_COUNT):
-        index, error = SCALE_COUNT * key + scale, get_log_counts(counters, key)[scale] + log_share
+        error = get_log_counts(counters, key)[scale] + log_share
+        addend = encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
+        if is_live:  # A live part can grow again, so the errors of its subtrahends add up.
+            total_errors[scale] = max(_add_errors(total_errors[scale], min(addend + log_share, error), dither), error)
+            continue
         if error > _get_min_tolerance(counters, scale):  # Most items' pages stay unallocated.
-            errors.total_errors[index] = max(errors.total_errors[index], error)
-        if not is_live:
-            index, count = SCALE_COUNT * counter.version_row + scale, get_version_log_counts(counters, counter)[scale]
-            error = max(errors.version_errors[index], count + log_share)
-            if error_level != 0:
-                addend = encode_count(counters, scale, time, (error_level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
-                error = _add_errors(error, min(addend, count))
-            errors.version_errors[index] = error
+            total_errors[scale] = max(total_errors[scale], error)
+        index, count = SCALE_COUNT * counter.version_row + scale, get_version_log_counts(counters, counter)[scale]
+        error = max(errors.version_errors[index], count + log_share)
+        errors.version_errors[index] = _add_errors(error, min(addend, count), dither) if level != 0 else error
 
 
 @compile_helper
@@ -79,9 +92,9 @@ def update_inexact_key(errors: CountErrors, counters: Counters, key: int, has_li
         set_bit(errors.inexact_keys, key, False)
         return -int(was_inexact)
     for scale in range(SCALE_COUNT):
-        error = errors.total_errors[SCALE_COUNT * key + scale]
+        error = _get_total_errors(errors, counters, key)[scale]
         if error != 0 and not has_live_part:
-            errors.total_errors[SCALE_COUNT * key + scale] = error = 0
+            _get_total_errors(errors, counters, key)[scale] = error = 0
         if counters.version_parts[counter.version_row].user_count != 0:
             error = max(error, errors.version_errors[SCALE_COUNT * counter.version_row + scale])
         if error > get_log_counts(counters, key)[scale] + _LOG_TOLERANCE:

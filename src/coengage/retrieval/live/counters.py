@@ -184,14 +184,16 @@ def _add_counts(counters: Counters, key: int, time: int, counts: tuple[int, ...]
 
 
 @compile_inline
-def count_engagement(counters: Counters, key: int, time: int, level: int, new_user_count: int, dither: int) -> None:
+def count_engagement(
+    counters: Counters, key: int, time: int, level: int, new_user_count: int, dither: int, dither_offset: int
+) -> None:
     """Add the strength of `level` at Unix second `time`.
 
     A new user's dither follows the user count, so that equal engagements give equal counts in any order of the users.
     """
     counter, octaves = get_counter(counters, key), (level - UNIT_LEVEL) * (1 / LEVELS_PER_OCTAVE)
     if (counter.key == key) & (new_user_count != 0):
-        dither = counter.user_count * _DITHER_STEP & 0xFFFF
+        dither = (counter.user_count * _DITHER_STEP + dither_offset) & 0xFFFF
     if _add_counts(counters, key, time, _encode_counts(counters, time, (octaves, octaves, octaves, octaves)), dither):
         counter.user_count += new_user_count
 
