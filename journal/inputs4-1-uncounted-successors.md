@@ -15,5 +15,7 @@ too.
 
 **Test.** tests/events/test_json_objects.py.
 
-**Open.** `{"tags": [1, ROW, ROW` is also a valid prefix of one object. It counts as one row if the rows have another first key, or if
-the last one is truncated too. Counting every nested object would give a wrong count for ordinary truncated lines.
+**Second fix.** `{"tags": [1, ROW, ROW` is also a valid prefix of one object, and counted as one row if the rows had another first key, or if
+the last one was truncated too. Now each whole object with all IDs in an unclosed line is counted. Such an object may really be nested, so it has its own
+cause in `skipped_causes`, and a test that expected one row for `{"related": [ROW, ROW, ROW` now checks both counts. Counting every nested object would give
+a wrong count for ordinary truncated lines. The search of a line ends after 100 malformed objects.

@@ -60,7 +60,13 @@ def test_id_with_a_more_likely_separator_is_refused(tmp_path, line):
         ("1,a;b,x", {}, ("1", "a;b")),
         ("1,2,Mozilla (X11; Linux; rv:1)", {}, ("1", "2")),
         ("1,\t2,\tx", {}, ("1", "2")),
-        ("sso|acme|ana,tent,x", {}, ("sso|acme|ana", "tent")),
+        ("auth0|ana,tent,x", {}, ("auth0|ana", "tent")),
+        (
+            "user_id,item_id,page\nsso|acme|ana,tent,x\nsso|acme|ana,,",
+            {"skip_invalid_rows": True},
+            ("sso|acme|ana", "tent"),
+        ),
+        ("Ana Lee,Gas stove XL,x", {}, ("Ana Lee", "Gas stove XL")),
     ],
 )
 def test_other_separator_is_accepted_if_it_is_certainly_text(tmp_path, line, options, expected):
@@ -121,13 +127,7 @@ def test_decode_attempts_for_a_truncated_object_do_not_grow_with_its_braces(tmp_
     "line",
     [
         *["1|2|4,5", "1::2::4,5", "1|a,b", "ana|tent|4,5", "ana|Tent, green", "ana|A &amp; B", "ana|[2,3]"],
-        pytest.param(
-            "ana|red,green", marks=pytest.mark.xfail(strict=True, reason="inputs4-8: it has the form of auth0|ana,tent")
-        ),
-        *(
-            pytest.param(line, marks=pytest.mark.xfail(strict=True, reason="inputs5-5: an ID may have that form"))
-            for line in ("ana|tent|red,green", "1 2 4,5")
-        ),
+        *["ana|red,green", "ana|tent|red,green", "ana::red,green", "1::Tent|XL", "1 2 4,5", "1 2,3", "ana tent a,b"],
     ],
 )
 def test_line_with_pipes_is_not_split_inside_a_value(tmp_path, line):
@@ -135,9 +135,19 @@ def test_line_with_pipes_is_not_split_inside_a_value(tmp_path, line):
         read_pairs(write_file(tmp_path / "a.csv", f"{line}\n"), columns=["user_id", "item_id"])
 
 
+def test_other_separator_in_an_ignored_cell_before_the_id_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError, match="may separate the columns"):
+        read_file_ids(tmp_path / "a.csv", "shop|Tent,green\n", columns=["-", "item_id"])
+
+
 @pytest.mark.parametrize("pair", [("auth0|4", "5"), ("auth0|ana", "tent"), ("1", "v1|2|0"), ("user::1", "2")])
-def test_ids_with_a_namespace_need_no_separator_option(tmp_path, pair):
-    assert read_pairs(write_file(tmp_path / "a.csv", ",".join(pair)), columns=["user_id", "item_id"]) == [pair]
+def test_ids_with_a_namespace_need_a_header_or_the_separator_option(tmp_path, pair):
+    path, columns = write_file(tmp_path / "a.csv", line := ",".join(pair)), ["user_id", "item_id"]
+    with pytest.raises(InvalidInputError, match=r"may separate the columns.*--separator"):
+        read_pairs(path, columns=columns)
+    assert read_pairs(path, columns=columns, separator=",") == [pair]
+    assert read_pairs(write_file(path, "\t".join(pair)), columns=columns) == [pair]
+    assert read_pairs(write_file(path, f"user_id,item_id\n{line}\n{line}"), columns=columns) == [pair] * 2
 
 
 @pytest.mark.parametrize("cell", ["[Tent [XL [2]], Stove]", "[[[[a]]], b]", "[Tent,\n Stove]"])
@@ -152,6 +162,7 @@ def test_nested_or_multiline_list_is_refused_as_an_item_id(tmp_path, cell):
     [
         *["('a', None)", "(nan, 1.0)", "(np.int64(1),)", "('a','b')", "['a', None]"],
         *["{'a', 'b'}", "[1,null]", "[1.0, 2.0]", "[np.int64(1), np.int64(2)]"],
+        *["('a', 1.5)", "(1,2)", "( 1, 2, )", "(True, 'a')", "((1, 2), (3, 4))", "[1.5, 2.5]", "{1, date(2024, 3, 1)}"],
     ],
 )
 def test_unparsable_python_collection_is_refused_as_an_item_id(tmp_path, first_cell, cell):
@@ -161,6 +172,14 @@ def test_unparsable_python_collection_is_refused_as_an_item_id(tmp_path, first_c
     assert read_pairs(path, id_format="text") == [("1", first_cell), ("1", cell)]
     with pytest.raises(InvalidInputError, match="may be a list"):
         read_file_ids(path, f'item_id\n"{cell}"\n')
+
+
+@pytest.mark.parametrize(
+    "cell", ["(500) Days, Summer (2009)", "(Live, 1999)", "(0, 10]", "(1.5)", "[1] Tent, green [2]"]
+)
+def test_text_in_brackets_is_one_item_id(tmp_path, cell):
+    path = write_file(tmp_path / "a.csv", f'user_id,item_id\n1,tent\n1,"{cell}"\n')
+    assert read_pairs(path) == [("1", "tent"), ("1", cell)]
 
 
 @pytest.mark.parametrize("separator", [",", "\t", "::"])

@@ -100,7 +100,8 @@ def test_comma_separated_objects_continue_after_a_malformed_one(tmp_path):
     pairs = read_pairs(
         write_file(tmp_path / "a.json", content), report=(report := ReadReport()), skip_invalid_rows=True
     )
-    assert (len(pairs), report.skipped_counts.total()) == (4, 2)
+    possible_row_count = sum(count for cause, count in report.skipped_counts.items() if "may be a part" in cause)
+    assert (len(pairs), report.skipped_counts.total() - possible_row_count, possible_row_count) == (4, 2, 3)
 
 
 @pytest.mark.parametrize("separator", ["", " ", ", "])

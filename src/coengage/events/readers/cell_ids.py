@@ -28,10 +28,12 @@ _BRACED_LIST = rf'^\{{([^"].*|{QUOTED_TEXT}),.*\}}$'
 _NUMPY_NUMBER = r"(-?\d+\.?|nan|\.\.\.)"
 # An array of NumPy, any list whose first element is quoted, or a set of one text.
 _PRINTED_LIST = rf"^\[(\s*{_NUMPY_NUMBER}(\s+{_NUMPY_NUMBER})+|{QUOTED_TEXT}[\s,][\s\S]*)\]$|^\{{{QUOTED_TEXT}\}}$"
-_TUPLE_ELEMENT = rf"({_ELEMENT}|-?\d+\.0|None|null|nan|<NA>|(np\.\w+|Decimal|UUID)\(({QUOTED_TEXT}|[-.\w]+)\))"
-_PRINTED_TUPLE = rf"^\(({_TUPLE_ELEMENT}(,|(, {_TUPLE_ELEMENT})+)|{QUOTED_TEXT}(,{_TUPLE_ELEMENT})+)\)$"
-_MIXED_COLLECTION = rf"^[\[{{]{_TUPLE_ELEMENT}(, ?{_TUPLE_ELEMENT})+[\]}}]$"
-_PYTHON_COLLECTION = f"{_LIST}|{_PRINTED_LIST}|{_PRINTED_TUPLE}|{_MIXED_COLLECTION}"
+_LITERAL = (
+    rf"(b?{QUOTED_TEXT}|-?\d[-+.\deE]*|-?inf|(?i:none|null|nan|true|false)|<NA>|(np\.\w+|Decimal|UUID)\([^()]*\))"
+)
+_ELEMENTS = rf"[\s\[(]*{_LITERAL}\s*,[\s\S]*"  # The first element decides, whatever the others are.
+_PRINTED_TUPLE = rf"^\({_ELEMENTS}\)$"
+_PYTHON_COLLECTION = rf"{_LIST}|{_PRINTED_LIST}|{_PRINTED_TUPLE}|^\[{_ELEMENTS}\]$|^\{{{_ELEMENTS}\}}$"
 _LIST_OR_NAME = r"^(\[-?\d*\]|\(\))$"
 _BRACKETED = r"(?s)^(\[.*\]|\{[^:]*\}|\(\))$"
 _GUID = r"^\{[0-9A-Fa-f]{8}-[-0-9A-Fa-f]{27}\}$"

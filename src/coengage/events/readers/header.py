@@ -14,7 +14,6 @@ from coengage.events.readers.base import TIME_INDEX_NAME, ColumnSelector
 
 MAX_TITLE_LINES = 50
 SEPARATORS = (",", "\t", ";", "|", "::", "\x01", " ")
-_RANKED_SEPARATORS = ("\t", "\x01", ";", ",", "|", "::")  # An earlier one is less likely to be part of an ID.
 SUBSTITUTE_SEPARATOR = "\x1f"  # CSV parsers take one character, so this replaces a longer separator.
 _COLUMNS_ADVICE = f"if the file has no header, set {describe_option('columns')}, such as user_id,item_id,-,timestamp"
 # A line without values: separators, a rule, or the row count that SQL shells print.
@@ -163,28 +162,29 @@ def _reject_unnamed_columns(lines: list[str], separator: str, candidates: Sequen
             )
 
 
-def _is_plausible_separator(other: str, line: str, separator: str, name_count: int) -> bool:
-    """Return whether `other` may separate `line`. If it ranks after `separator`, the line's cells must suggest it."""
-    cells = [cell.strip() for cell in line.split(other)]
-    if len(cells) < name_count or other == separator:
+def _is_plausible_separator(other: str, line: str, separator: str, names: list[str], id_names: list[str]) -> bool:
+    """Return whether `other` splits `line` into at least one cell for each of `names`."""
+    if other == separator or (separator in ("\t", "\x01") and other.isprintable()):
         return False
-    if other in itertools.takewhile(separator.__ne__, _RANKED_SEPARATORS):
-        return True
-    if name_count == 1 or separator not in (",", ";") or other == ",":
-        return False
-    has_decimal = len(cells) > name_count and any(re.fullmatch(r"-?\d+,\d+", cell) for cell in cells[1:])
-    has_text_or_list = any(re.search(rf"{separator} |^[\[{{(].*{separator}", cell) for cell in cells[1:])
-    return cells[0].isdigit() or has_decimal or has_text_or_list  # A namespace, as in `auth0|ana`, is no number.
+    if other != " ":
+        return line.count(other) + 1 >= len(names)
+    # Text IDs often have spaces, as in `ana,Gas stove`, which would give the user `ana,Gas`.
+    cells = line.split()
+    has_plain_ids = not any(separator in cell for name, cell in zip(names, cells, strict=False) if name in id_names)
+    return 1 < len(names) <= len(cells) and (has_plain_ids or cells[0].isdigit())
 
 
 def _reject_separators_in_ids(lines: list[str], separator: str, names: list[str], id_names: list[str]) -> None:
     """Raise if `separator` may be part of a value, as the decimal comma of `1;2;4,5` is."""
     lines = [re.sub(r'"[^"]*"', "", line) for line in lines if _has_values(line)]
-    rows = [dict(zip(names, split_line(line, separator), strict=False)) for line in lines]
-    for other in _RANKED_SEPARATORS:
+    rows = [split_line(line, separator) for line in lines]
+    id_indexes = list(map(names.index, id_names))
+    for other in SEPARATORS:
+        # A separator in an earlier cell would shift the IDs. Spaces are too common there, as in timestamps.
+        indexes = id_indexes if other == " " else range(max(id_indexes, default=-1) + 1)
         matches = [
-            _is_plausible_separator(other, line, separator, len(names))
-            and any(other in row.get(name, "") for name in id_names)
+            _is_plausible_separator(other, line, separator, names, id_names)
+            and any(other in cell for index, cell in enumerate(row) if index in indexes)
             for line, row in zip(lines, rows, strict=True)
         ]
         if _is_majority(matches):
@@ -215,13 +215,13 @@ def create_header(lines: list[str], separators: Sequence[str], selector: ColumnS
         if len(cells) == len(names) and (separator != " " or not any(other in line for other in separators[:-1])):
             _reject_unnamed_columns(lines[index:], separator, separators[:-1], len(names))
             id_names = [columns[field] for field in selector.id_fields if columns[field] in names]
-            if len(separators) > 1:
-                _reject_separators_in_ids(lines[index:], separator, names, id_names)
             id_cells = [cells[names.index(name)] for name in id_names]
             has_field_name = not {"userid", "itemid"}.isdisjoint(map(normalize_name, id_cells))
             is_header = has_field_name or (len(id_cells) > 1 and all(map(_ID_COLUMN_NAME.fullmatch, id_cells)))
             if is_header:
                 warn_about_skipped_lines(lines[: index if has_field_name else index + 1])
+            if len(separators) > 1 and not (is_header and len(names) > 1):  # A header shows the separator.
+                _reject_separators_in_ids(lines[index:], separator, names, id_names)
             return Header(index + 1 if is_header else 0, separator, names, columns)
     raise InvalidInputError(
         f"expected {len(names)} columns, got the line {''.join(lines[:1])!r:.200}; "

@@ -5,7 +5,7 @@ import functools
 import json
 import re
 from collections.abc import Iterator
-from typing import Any, TextIO
+from typing import Any, NamedTuple, TextIO
 
 import msgspec
 import numpy as np
@@ -17,13 +17,18 @@ from coengage.core.errors import InvalidInputError
 from coengage.events.python_values import EXACT_FLOAT_LIMITS
 from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
 from coengage.events.readers.input_file import InputFile
-from coengage.events.readers.records import RecordConverter, read_records
+from coengage.events.readers.records import RecordConverter, flatten_record, read_records
 
 _VALUE_START = re.compile(r"[^\s,]")
 _VALUE_END = re.compile(r"\n|\}(?=[ \t]*(,?)[ \t]*\{)|[\[\]]")
 _BRACE = re.compile(r"\{|\}(?=[\s,]*(\{|\Z)?)")  # The group is the next object's start, or the empty end of the text.
 _REVERSED_TOKEN = re.compile(r'[{}]|"(?:[^"]|"\\)*+"')  # A brace or a string, in reversed JSON.
 _INDENTATION = re.compile(r"[ \t]+")
+_OBJECT_START = re.compile(r'\{\s*"')
+_CONTINUATION = re.compile(r"\s*[,\]}]")
+_NON_SPACE = re.compile(r"\S")
+_MAX_DECODE_FAILURES = 100  # Per malformed line, because each failure reads the line from its start.
+_MAX_OPEN_VALUE_SIZE = 1 << 20  # Characters. Without a limit, an input that is no JSON could be read whole.
 _DECODER = json.JSONDecoder()
 _SUCCESSOR_CAUSE = "JSON is malformed: the object follows an unclosed one, and may be a part of it"
 
@@ -45,7 +50,7 @@ def _find_indented_end(block: str, start: int, line_end: int) -> int | None:
         return None
     line = block[block.rfind("\n", 0, start) + 1 : line_end]
     width = len(line) - len(line.lstrip())
-    if block[line_end : line_end + width + 1].strip():
+    if re.compile(rf"(?:[ \t]*\n)*[ \t]{{0,{width}}}\S").match(block, line_end):
         return None
     if block[start] != "{" and (indentation := _INDENTATION.match(block, line_end)):
         width = max(width, len(indentation[0]) - 1)  # Text before the brace may hide the object's own indentation.
@@ -108,32 +113,117 @@ def _check_single_row(block: str, start: int, end: int) -> None:
         )
 
 
-def scan_values(block: str, is_final: bool) -> tuple[dict[int, Any], int]:
+def _has_ids(record: dict[str, Any], selector: ColumnSelector) -> bool:
+    names = [name for flat_record in flatten_record(record, selector.parents) for name in flat_record]
+    return all(selector.find_candidates(names, field) for field in selector.fields if field.is_required)
+
+
+def _find_inner_rows(line: str, selector: ColumnSelector) -> list[int]:
+    """Return the starts of the valid objects with all IDs in the malformed `line`, unless a brace closes it."""
+    starts, end, failure_count = [], 1, 0
+    for match in _OBJECT_START.finditer(line):
+        if match.start() >= end and failure_count < _MAX_DECODE_FAILURES:
+            try:
+                record, end = _DECODER.raw_decode(line, match.start())
+            except (ValueError, RecursionError):
+                failure_count += 1
+            else:
+                starts += [match.start()] if _has_ids(record, selector) else []
+    return [] if line[end:].rstrip(", \t\n").endswith("}") else starts
+
+
+class _OpenValue(NamedTuple):
+    """Malformed text that ends after a colon or within an array, so that the next object may be nested."""
+
+    start: int
+    array_depth: int
+    repeat_position: int
+    object_count: int = 0  # The valid objects since the last malformed text.
+
+
+def _update_open_value(
+    previous: _OpenValue | None, block: str, start: int, end: int, repeat_position: int
+) -> _OpenValue | None:
+    """Return the state after `block[start:end]`, which is malformed or a string."""
+    text = block[start:end]
+    depth = max(0, (previous.array_depth if previous else 0) + text.count("[") - text.count("]"))
+    may_lack_bracket = (text[0], text[-1]) == (":", "}") or (
+        text.endswith("},\n")
+        and (end == len(block) or _measure_indentation(block, end) > _measure_indentation(block, start))
+    )
+    if not (depth or may_lack_bracket or text.rstrip().endswith((":", "["))):
+        return None
+    if previous:
+        return _OpenValue(previous.start, depth, previous.repeat_position)
+    return _OpenValue(start, depth, repeat_position)
+
+
+def _measure_indentation(block: str, position: int) -> int:
+    match = _INDENTATION.match(block, block.rfind("\n", 0, position) + 1)
+    return len(match[0]) if match else 0
+
+
+def _check_not_nested(block: str, parent_start: int, start: int, end: int, first_line: int) -> None:
+    """Raise InvalidInputError unless `block[start:end]` and the open value before it have the form of JSON Lines."""
+    if (
+        block.endswith('":', 0, parent_start + 1)  # Its line starts with a key.
+        or "\n" in block[start:end]
+        or _CONTINUATION.match(block, end)
+        or _measure_indentation(block, start) > _measure_indentation(block, parent_start)
+    ):
+        parent_line, line = (first_line + block.count("\n", 0, position) for position in (parent_start, start))
+        raise InvalidInputError(
+            f"line {parent_line}: JSON is malformed at or near this line, so the object on line {line} may be a row or "
+            "a part of the malformed object. Correct or remove that, or put each row on one line, without commas"
+        )
+
+
+def scan_values(block: str, is_final: bool, selector: ColumnSelector, first_line: int) -> tuple[dict[int, Any], int]:
     """Return the values by their position, and the position from which the next block must repeat this one.
 
     A malformed object gives a ValueError as its value. Unlike msgspec, `json` reports positions and accepts NaN.
     """
-    values, position = {}, 0
+    values: dict[int, Any] = {}
+    position, block_end, open_value = 0, len(block), None
     while match := _VALUE_START.search(block, position):
-        start = match.start()
+        start, previous_end = match.start(), position
         try:
             values[start], position = _DECODER.raw_decode(block, start)
         except (ValueError, RecursionError) as error:
             error_position, end = getattr(error, "pos", 0), _find_value_end(block, start)
             indented_end = _find_indented_end(block, start, end)
+            # The indentation stays with it. So does a predecessor on the same line, for _check_single_row.
+            repeat_position = next(reversed(values)) if values and "\n" not in block[position - 1 : start] else position
             if not is_final and len(block) in (error_position, indented_end):
-                # The indentation stays with it. So does a predecessor on the same line, for _check_single_row.
-                return values, values.popitem()[0] if values and "\n" not in block[position - 1 : start] else position
+                block_end = repeat_position
+                break
             _check_single_row(block, start, end)
             values[start] = ValueError(f"JSON is malformed: {getattr(error, 'msg', error)}")
-            position = indented_end or end
-            for index in _find_successors(block[start:position], error_position - start):
+            text = block[start : (position := indented_end or end)]
+            indexes = _find_successors(text, error_position - start)
+            for index in indexes if indented_end else sorted({*indexes, *_find_inner_rows(text, selector)}):
                 values[start + index] = ValueError(_SUCCESSOR_CAUSE)
-    return values, len(block)
+            open_value = (
+                None if indented_end else _update_open_value(open_value, block, start, position, repeat_position)
+            )
+        else:
+            if isinstance(values[start], str):  # A missing quote can turn a bracket into part of a string.
+                open_value = _update_open_value(open_value, block, start, position, previous_end)
+            elif open_value and isinstance(values[start], dict):
+                _check_not_nested(block, open_value.start, start, position, first_line)
+                open_value = open_value._replace(object_count=open_value.object_count + 1)
+                # A comma may be missing after the first element, and the next block may start with one.
+                if open_value.object_count > 1 and _NON_SPACE.search(block, position):
+                    open_value = None
+    if open_value and not is_final and block_end - open_value.start < _MAX_OPEN_VALUE_SIZE:
+        block_end = open_value.repeat_position
+    while values and next(reversed(values)) >= block_end:
+        values.popitem()
+    return values, block_end
 
 
-def locate_value(block: str, first_line: int, first_row: int, row: int) -> str:
-    position = list(scan_values(block, is_final=True)[0])[row - first_row]
+def locate_value(block: str, selector: ColumnSelector, first_line: int, first_row: int, row: int) -> str:
+    position = list(scan_values(block, True, selector, first_line)[0])[row - first_row]
     line = first_line + block.count("\n", 0, position)
     return f"line {line}"
 
@@ -174,37 +264,38 @@ def read_block(text: TextIO, remainder: str) -> str:
     return text.read(max(TEXT_BLOCK_SIZE, len(remainder))) + text.readline()
 
 
-def decode_block(block: str, *, is_final: bool) -> tuple[list[Any], int]:
+def decode_block(block: str, selector: ColumnSelector, first_line: int, *, is_final: bool) -> tuple[list[Any], int]:
     """Return the complete values, and their length in `block`."""
     try:
         return msgspec.json.Decoder().decode_lines(block), len(block)
     except (msgspec.DecodeError, ValueError, RecursionError):
-        values, end = scan_values(block, is_final=is_final)
+        values, end = scan_values(block, is_final, selector, first_line)
         return list(values.values()), end
 
 
-def iterate_values(file: InputFile) -> Iterator[Any]:
-    remainder = ""
+def iterate_values(file: InputFile, selector: ColumnSelector) -> Iterator[Any]:
+    first_line, remainder = 1, ""
     with dataclasses.replace(file).open_text(newline=None) as text:  # The copy has its own progress.
         while block := remainder + (new_text := read_block(text, remainder)):
-            values, end = decode_block(block, is_final=not new_text)
+            values, end = decode_block(block, selector, first_line, is_final=not new_text)
             yield from values
-            remainder = block[end:]
+            first_line, remainder = first_line + block.count("\n", 0, end), block[end:]
 
 
 def read_json_objects(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
     """Arrow is twice as fast and releases the GIL, but needs one type per key. An earlier block supplies the types."""
-    converter, schema, first_line, remainder = RecordConverter(selector, iterate_values(file)), None, 1, ""
+    converter = RecordConverter(selector, iterate_values(file, selector))
+    schema, first_line, remainder = None, 1, ""
     with file.open_text(newline=None) as text:
         while block := remainder + (new_text := read_block(text, remainder)):
             first_row, end = converter.row_count, len(block)
             if schema and (chunk := parse_uniform_block(block, schema, selector, first_row)):
                 converter.row_count += len(chunk.rows)
             else:
-                records, end = decode_block(block, is_final=not new_text)
+                records, end = decode_block(block, selector, first_line, is_final=not new_text)
                 chunk = converter.create_chunk(records)
                 schema = infer_schema(records) if len(new_text) >= TEXT_BLOCK_SIZE and not selector.parents else None
-            chunk.locate_row = functools.partial(locate_value, block, first_line, first_row)
+            chunk.locate_row = functools.partial(locate_value, block[:end], selector, first_line, first_row)
             yield chunk
             first_line, remainder = first_line + block.count("\n", 0, end), block[end:]
 
