@@ -1,6 +1,7 @@
 """A cluster whose etcd databases reach their quota."""
 
 import asyncio
+import contextlib
 import signal
 import time
 
@@ -8,7 +9,7 @@ import pytest
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.etcd.client import Delete, EtcdClient, Put
+from coengage.etcd.client import CompactedRevisionError, Delete, EtcdClient, Put
 from coengage.log.records import RecordType
 from coengage.log.write.conflict_check import MARKER_PREFIXES
 from coengage.roles.storage.etcd_binary import find_etcd
@@ -53,9 +54,16 @@ async def refuse_write_during_alarm(cluster, client):
     async def has_alarm_ended():
         return not (await client.call("maintenance/alarm", {"action": "GET"}, timeout=30)).get("alarms")
 
+    async def has_free_pages():  # etcd counts pages as free only after later commits.
+        revision = await client.put("/large", b"", timeout=30)
+        with contextlib.suppress(CompactedRevisionError):
+            await client.call("kv/compaction", {"revision": revision, "physical": True}, "maintenance", 60)
+        return int((await client.call("maintenance/status", {}, timeout=30))["dbSizeInUse"]) < 1 << 20
+
     await client.put("/key", b"acknowledged", timeout=30)
     for _ in range(4):
         await client.put("/large", bytes(1 << 20), timeout=30)
+    await wait_until_async(has_free_pages, "free pages", 60)
     for node in cluster.nodes:
         node.process.send_signal(signal.SIGSTOP)  # etcd keeps running, but nothing ends its alarm.
     alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}
