@@ -11,7 +11,7 @@ build.history_window`.
 retraction, a deletion, a lost shard or an incomplete history needs a graph. A retraction or a lost shard also ends the delay before a
 retry, which is up to 5 minutes in this state.
 
-**Cost.** The new graph keeps the old age, so it becomes stale as before. It [can lack](core4-1-retention-empties-graph.md) the events that `log.retention` has deleted.
+**Cost.** The new graph keeps the old age, so it becomes stale as before. `log.retention` [keeps its events](core4-1-retention-empties-graph.md).
 See also [graphs4-1](graphs4-1-backdated-window-omits-events.md).
 
 **Test.** tests/controller/test_removal_builds.py, and `test_retraction_does_not_wait_for_a_retry` in test_build_triggers.py.

@@ -8,12 +8,19 @@ were empty, and the status listed no problem.
 **Cause.** Retention had deleted the events of the [backdated](builds-8-retraction-with-empty-window.md) window. The aggregates still had
 them, but a build discarded aggregates that exceed the log, which repairs states of release 0.5.0.
 
-**Fix.** A backdated build keeps such aggregates. The check for a retraction of expired segments now also covers the archive's checkpoint,
-which is older than the last published cut.
+**First fix.** A backdated build keeps such aggregates. The check for a retraction of expired segments now also covers the archive's checkpoint,
+which is older than the last published cut. After a retraction, or the loss of the aggregates and the checkpoint, the graph was still empty.
 
-**Cost.** After a retraction that may cover those events, or the loss of the aggregates and the checkpoint, the graph still has only what the log has.
-That is open, with an expected failure. Those events have no other copy then, and a build that fails would keep the deleted or retracted ones.
+**No fix is possible once the events are deleted.** The aggregates have no offsets. Two logs that differ only in which batch had which event
+leave the same aggregates, so a retraction of one batch must drop all events or serve retracted ones. Without the aggregates, no copy exists.
 
-**Test.** `test_deletion_keeps_the_served_events_that_retention_has_deleted` in tests/controller/test_removal_builds.py.
+**Second fix.** Retention keeps the window of the newest graph, in the log and in the archive. The first fix remains for what release 0.5.0
+has deleted. If `build.history_window` was set or lowered since that graph's build, its window is not kept, so that full disks can be freed without a build.
 
-**Rejected.** Keeping the served window in the log: its events would stay beyond `log.retention` without a limit.
+**Cost.** While no graph with a new event is published, that window stays beyond `log.retention`, without a limit. The first fix had rejected that.
+But the aggregates hold the same events for as long, and retention was promised to delete nothing that a build needs. With a running feed,
+an event leaves at most one build interval later. With `log.retention`, each maintenance pass also reads the aggregates' description from etcd (not timed).
+
+**Test.** `test_retention_keeps_the_served_events_until_a_graph_replaces_them` in tests/controller/test_removal_builds.py, and
+tests/archive/test_retention_timing.py. The former replaces the expected failure, which waited for the deletion that is now prevented.
+`test_deletion_keeps_the_served_events_that_retention_has_deleted` now causes that deletion by lowering the window temporarily.

@@ -2,11 +2,14 @@
 
 import random
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
 from coengage.cli.node_files import override_config
+from coengage.core.aggregates import RetentionRule, StoredAggregates
 from coengage.core.clock import read_clock
+from coengage.log.archive.archiver import Archiver
 from coengage.log.catalog import read_catalog
 from coengage.log.maintenance import clock_gaps
 from coengage.log.maintenance.clock_gaps import ClockGaps
@@ -26,14 +29,14 @@ class FixedClock:
         return ClusterTime(*[self.time_ms] * len(ClusterTime._fields))
 
 
-async def apply_retention(log, time_ms):
+async def apply_retention(log, time_ms, read_aggregates=None):
     """Act as a new leader at the cluster time `time_ms`, and return the remaining events."""
     config = override_config(log.config, log={"retention": "30d"}, build={"history_window": "28d"})
     log.clock = FixedClock(time_ms)
-    log.compactor = Compactor(config, log.etcd, log.leader_condition, log.clock)
+    log.compactor = Compactor(config, log.etcd, log.leader_condition, log.clock, read_aggregates=read_aggregates)
     await log.compact_log(ALL_OFFSETS)
     if (await read_catalog(log.etcd)).bundles:
-        assert await log.maintain_archive(config=config) is None
+        assert await log.maintain_archive(config=config, read_aggregates=read_aggregates) is None
     return await log.read_all_rows()
 
 
@@ -77,3 +80,28 @@ def test_no_sequence_of_steps_and_reboots_overstates_an_age(seed):
         start_ms = state.subtract_age(retention_ms)
         assert all(time_ms >= start_ms for saved_ms, time_ms in events if true_ms - saved_ms < retention_ms)
     assert start_ms == state.time_ms - retention_ms
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+@pytest.mark.parametrize(
+    ("window_days", "start_days", "after_offset", "is_kept"),
+    [
+        (28, -1, ALL_OFFSETS, True),
+        (28, 1, 0, True),
+        (28, 1, None, True),
+        (14, -1, ALL_OFFSETS, True),
+        (28, 1, ALL_OFFSETS, False),
+        (56, -1, 0, False),
+        (0, -1, 0, False),
+    ],
+)
+async def test_newest_graphs_window_stays_unless_the_setting_was_lowered(
+    log, monkeypatch, is_archived, window_days, start_days, after_offset, is_kept
+):
+    await (log.add_bundle if is_archived else log.append_merged_events)(100)
+    monkeypatch.setattr(Archiver, "_maintain_checkpoint", AsyncMock())
+    now_ms, epoch_ms = time.time_ns() // 1_000_000, window_days * DAY_MS // 32
+    first_epoch = (now_ms + start_days * DAY_MS) // epoch_ms if epoch_ms else 0
+    stored = StoredAggregates(RetentionRule(now_ms, {}, epoch_ms, first_epoch, after_offset=after_offset))
+    rows = await apply_retention(log, now_ms + 31 * DAY_MS, AsyncMock(return_value=stored))
+    assert rows == (log.get_expected_rows() if is_kept else [])

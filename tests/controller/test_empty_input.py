@@ -1,14 +1,11 @@
 """A build without usable events keeps the last graph."""
 
-import signal
-
 import pytest
 
 from coengage import Client
-from coengage.cli.node_files import override_config, write_config
-from coengage.config import load_config
 from coengage.core.errors import CoengageError
 from coengage.roles.controller.job_scheduler import MAX_TERM_FAILURES
+from tests.controller.test_removal_builds import restart_controller
 from tests.support.cluster import LocalCluster
 from tests.support.waiting import wait_until
 
@@ -39,19 +36,11 @@ def test_an_empty_history_window_keeps_the_last_graph_and_the_leader(tmp_path):
 
 def test_removed_event_types_are_omitted_and_reported(tmp_path):
     with LocalCluster(tmp_path, {}, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
-
-        def configure_weights(weights):
-            path = cluster.data_directory / "config" / "controller-0.toml"
-            write_config(path, override_config(load_config(path), events={"weights": weights}))
-            process_id = cluster.get_node("controller-0")["pid"]
-            cluster.signal_node("controller-0", signal.SIGTERM)
-            wait_until(lambda: cluster.get_node("controller-0")["pid"] != process_id, "the controller's restart")
-
         client.send_events(EVENTS, backfill=True)
-        configure_weights({"click": 1})
+        restart_controller(cluster, events={"weights": {"click": 1}})
         assert client.build()["event_count"] == 2
         assert client.get_status()["ignored_event_counts"] == {"like": 1}
-        configure_weights({"view": 1})
+        restart_controller(cluster, events={"weights": {"view": 1}})
         with pytest.raises(CoengageError, match=r"lists none of the saved types \['click', 'like'\]"):
             client.build()
         assert client.get_similar_items("tent").items == ["stove"]

@@ -6,6 +6,8 @@ import signal
 import pytest
 
 from coengage import Client
+from coengage.cli.node_files import override_config, write_config
+from coengage.config import load_config
 from coengage.core.errors import CoengageError
 from tests.support.cluster import LocalCluster
 from tests.support.waiting import wait_until
@@ -22,6 +24,14 @@ def delete_aggregates(cluster):
     assert paths
     for path in paths:
         shutil.rmtree(path, ignore_errors=True)
+
+
+def restart_controller(cluster, **settings):
+    path = cluster.data_directory / "config" / "controller-0.toml"
+    write_config(path, override_config(load_config(path), **settings))
+    process_id = cluster.get_node("controller-0")["pid"]
+    cluster.signal_node("controller-0", signal.SIGTERM)
+    wait_until(lambda: cluster.get_node("controller-0")["pid"] != process_id, "the controller's restart")
 
 
 def test_running_build_does_not_publish_retracted_events(tmp_path):
@@ -76,7 +86,9 @@ def test_deletion_keeps_the_served_events_that_retention_has_deleted(tmp_path):
     with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
         offset = client.send_events(create_events("ana") + create_events("bo"), backfill=True).offset
         wait_until(lambda: client.get_status()["version"], "the first version", 600)
+        restart_controller(cluster, build={"history_window": "1s"})  # Leaves the log as release 0.5.0 did.
         wait_until(is_log_empty, "the deletion of all events by log.retention", 120)
+        restart_controller(cluster, build=config["build"])
         client.delete_users(["bo"])
         assert [client.build()["event_count"] for _ in range(2)] == [2, 2]
         assert client.get_similar_items("tent").items == ["item-of-ana"]
@@ -96,13 +108,25 @@ def test_rebuild_keeps_the_events_that_were_older_than_the_window_at_their_first
         assert client.build()["event_count"] == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="core4-1: log.retention deletes a backdated window")
-def test_deletion_keeps_the_expired_served_events_after_the_loss_of_the_aggregates(tmp_path):
-    config = {"build": {"history_window": "1s"}, "log": {"retention": "20s"}, "serving": {"pool_window": "20s"}}
+def test_retention_keeps_the_served_events_until_a_graph_replaces_them(tmp_path):
+    def has_saved_events(user):
+        return bool(cluster.run_command("export-user", user)["events"])
+
+    config = {"build": {"history_window": "32ms"}, "log": {"retention": "20s"}, "serving": {"pool_window": "20s"}}
     with LocalCluster(tmp_path, config, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
-        client.send_events(create_events("ana") + create_events("bo"), backfill=True)
+        client.send_events(create_events("old"), backfill=True)
         wait_until(lambda: client.get_status()["version"], "the first version", 600)
-        wait_until(lambda: not cluster.run_command("export-user", "ana")["events"], "the effect of log.retention", 120)
+        client.send_events(create_events("ana") + create_events("bo"))
+        client.build()
+        client.delete_users(["unknown"])  # Lets both retained versions read all events.
+        assert [client.build()["event_count"] for _ in range(2)] == [4, 4]
+        wait_until(lambda: not has_saved_events("old"), "the effect of log.retention", 120)
+        wait_until(lambda: client.get_status()["graph_age_seconds"] > 35, "several passes after the expiry", 120)
         delete_aggregates(cluster)
         client.delete_users(["bo"])
         assert client.build()["event_count"] == 2
+        client.retract_events(first_offset=client.get_status()["log_offset"])  # Causes a reread, but covers no event.
+        assert client.build()["event_count"] == 2
+        client.send_events(create_events("new"))
+        client.build()
+        wait_until(lambda: not has_saved_events("ana"), "the deletion of the replaced window", 120)

@@ -69,7 +69,7 @@ class LogCut:
 
     @property
     def epoch_ms(self) -> int:
-        return _get_epoch_ms(self.config)
+        return get_epoch_ms(self.config)
 
     @property
     def first_epoch(self) -> int:
@@ -124,7 +124,7 @@ class LogCut:
             return await reader.read_deletions(self.deletion_segments, self.hash_key)
 
 
-def _get_epoch_ms(config: Config) -> int:
+def get_epoch_ms(config: Config) -> int:
     window = config.build.history_window
     return max(int(1000 * window) // EPOCHS_PER_WINDOW, 1) if window else 0
 
@@ -135,7 +135,7 @@ def select_window(
     """Return the history window, which starts with an epoch, and the event `segments` from its first one on."""
     if not (seconds := config.build.history_window):
         return Window(0), segments
-    epoch_ms = _get_epoch_ms(config)
+    epoch_ms = get_epoch_ms(config)
     window = Window(published_log_offset, (now_ms - 1000 * seconds) // epoch_ms * epoch_ms)
     selected = window.select_segments(segments)
     return window, segments[segments.index(selected[0]) :] if selected else []

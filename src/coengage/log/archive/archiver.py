@@ -3,8 +3,7 @@
 import asyncio
 import itertools
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeAlias
+from collections.abc import Awaitable, Sequence
 
 import msgspec
 import structlog
@@ -42,15 +41,13 @@ from coengage.log.maintenance.erasure import ERASURE_KEY, ErasureState, encode_e
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import distribute_runs, request_merge
 from coengage.log.maintenance.merge_space import read_min_free_bytes
-from coengage.log.maintenance.retention import Retention, select_expired_segments
+from coengage.log.maintenance.retention import AggregateReader, Retention, select_expired_segments
 from coengage.log.reader import Window
 from coengage.log.restore_state import read_restore_state
 from coengage.log.segment import Segment
 from coengage.log.status import ArchiveStatus
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import CopyError
-
-AggregateReader: TypeAlias = Callable[[], Awaitable[StoredAggregates | None]]  # Of the newest published cut.
 
 _STEP_TIMEOUT = 3600.0  # A request to a stalled network file system never fails by itself.
 _CHECKPOINT_BACKOFF = 4  # After a failure, the next attempt waits this many times as long as that one took.
@@ -80,7 +77,7 @@ class Archiver:
         self._archive = Archive(config)
         self._claim = ArchiveClaim(config, self._archive, etcd, leader_condition)
         self._damage = damage or KnownDamage()
-        self._retention = Retention(config, etcd, leader_condition, clock)
+        self._retention = Retention(config, etcd, leader_condition, clock, read_aggregates)
         self._collector = ArchiveCollector(config, self._archive, etcd, leader_condition, self._damage)
         self.last_error: str | None = None  # Of the last `maintain_archive`.
 

@@ -26,7 +26,7 @@ from coengage.log.maintenance.damage import KnownDamage
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state, read_erasure_state
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import distribute_runs, request_merge
-from coengage.log.maintenance.retention import Retention, select_expired_segments
+from coengage.log.maintenance.retention import AggregateReader, Retention, select_expired_segments
 from coengage.log.reader import Window
 from coengage.log.records import RecordType
 from coengage.log.segment import MERGED_DIRECTORY, Segment
@@ -47,11 +47,12 @@ class Compactor:
         leader_condition: Compare,
         clock: ClusterClock,
         damage: KnownDamage | None = None,
+        read_aggregates: AggregateReader | None = None,
     ) -> None:
         self._config, self._etcd, self._leader_condition, self._clock = config, etcd, leader_condition, clock
         self.output_names: set[str] = set()  # Of the running merges.
         self._damage = damage or KnownDamage()
-        self._retention = Retention(config, etcd, leader_condition, clock)
+        self._retention = Retention(config, etcd, leader_condition, clock, read_aggregates)
         self._failure_count = 0  # Of consecutive calls.
         self.repeated_error: str | None = None
         self._purged_offset = self._retained_offset = 0

@@ -1,16 +1,21 @@
 """The rule of log.retention."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeAlias
 
 from coengage.config import Config
 from coengage.config.build import EPOCHS_PER_WINDOW
+from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.etcd.client import Compare, Delete, EtcdClient
+from coengage.log.cut import get_epoch_ms
 from coengage.log.maintenance.clock_gaps import CLOCK_GAPS_KEY, update_clock_gaps
 from coengage.log.reader import Window
 from coengage.log.segment import Segment
 from coengage.transport.cluster_clock import ClusterClock
+
+AggregateReader: TypeAlias = Callable[[], Awaitable[StoredAggregates | None]]  # Of the newest published cut.
 
 
 def get_max_age(config: Config) -> float | None:
@@ -28,9 +33,17 @@ def select_expired_segments(window: Window | None, segments: Sequence[Segment]) 
 class Retention:
     """A segment may span any time, so the oldest one is trimmed once per 1/EPOCHS_PER_WINDOW of the retention."""
 
-    def __init__(self, config: Config, etcd: EtcdClient, leader_condition: Compare, clock: ClusterClock) -> None:
+    def __init__(
+        self,
+        config: Config,
+        etcd: EtcdClient,
+        leader_condition: Compare,
+        clock: ClusterClock,
+        read_aggregates: AggregateReader | None,
+    ) -> None:
         self._etcd, self._leader_condition, self._clock = etcd, leader_condition, clock
-        self._max_age = get_max_age(config)
+        self._max_age, self._epoch_ms = get_max_age(config), get_epoch_ms(config)
+        self._read_aggregates = read_aggregates
         self._trim_time = -math.inf
         self._has_cleared_gaps = False
 
@@ -38,12 +51,22 @@ class Retention:
         """Return the events that are within the retention, or that a build or replay from `retained_offset` reads."""
         if self._max_age is not None:
             gaps = await update_clock_gaps(self._etcd, self._leader_condition, self._clock)
-            return Window(retained_offset, gaps.subtract_age(1000 * self._max_age))
+            return await self._include_published_window(
+                Window(retained_offset, gaps.subtract_age(1000 * self._max_age))
+            )
         if retained_offset and not self._has_cleared_gaps:  # A storage node passes 0, and may lack log.retention.
             if await self._etcd.get(CLOCK_GAPS_KEY):  # It would be outdated at its next use.
                 await self._etcd.txn([self._leader_condition], [Delete(CLOCK_GAPS_KEY)], idempotent=True)
             self._has_cleared_gaps = True
         return None
+
+    async def _include_published_window(self, window: Window) -> Window:
+        """A backdated build rereads the newest graph's window. Lowering build.history_window releases that."""
+        stored = await self._read_aggregates() if self._read_aggregates else None
+        if stored is None or not 0 < (rule := stored.rule).epoch_ms <= self._epoch_ms:
+            return window
+        after_offset = min(window.after_offset, rule.after_offset or 0)
+        return Window(after_offset, min(window.start_time_ms, rule.first_epoch * rule.epoch_ms))
 
     def is_trim_due(self) -> bool:
         return self._max_age is not None and read_clock() >= self._trim_time + self._max_age / EPOCHS_PER_WINDOW

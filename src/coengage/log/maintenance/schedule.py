@@ -15,7 +15,7 @@ import structlog
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
-from coengage.log.archive.archiver import AggregateReader, Archiver
+from coengage.log.archive.archiver import Archiver
 from coengage.log.catalog import Catalog
 from coengage.log.forecast import measure_growth
 from coengage.log.maintenance.compaction import Compactor
@@ -26,7 +26,7 @@ from coengage.log.maintenance.erasure_monitor import ErasureMonitor, GraphCheck
 from coengage.log.maintenance.future_times import correct_future_times
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import SECONDS_PER_SEGMENT, list_segment_files
-from coengage.log.maintenance.retention import get_max_age
+from coengage.log.maintenance.retention import AggregateReader, get_max_age
 from coengage.log.status import STATUS_KEY, LogStatus, read_log_status, read_storage_health, summarize_catalog
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
@@ -83,7 +83,7 @@ class _Maintenance:
         self._etcd, self._files, self._leader_condition, self._tasks = etcd, files, leader_condition, tasks
         self._addresses = config.cluster.storage_nodes
         self._config, self._clock, self._damage = config, ClusterClock(config, files), KnownDamage()
-        self._compactor = Compactor(config, etcd, leader_condition, self._clock, self._damage)
+        self._compactor = Compactor(config, etcd, leader_condition, self._clock, self._damage, read_aggregates)
         self._archiver = Archiver(config, etcd, leader_condition, self._clock, read_aggregates, self._damage)
         self._damage_monitor = DamageMonitor(config, etcd, leader_condition, self._damage)
         self._damage_task: asyncio.Task[None] | None = None
