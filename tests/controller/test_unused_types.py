@@ -55,7 +55,6 @@ def test_unused_events_do_not_start_tuning(tmp_path, monkeypatch):
     assert (manifest.event_count, manifest.is_budget_binding, manifest.tuning) == (5000, False, None)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="builds3-6: the budget doesn't bound removed types")
 def test_aggregates_follow_the_budget_after_a_type_is_removed(tmp_path):
     builder = Builder(tmp_path, log := MemoryLog())
     append_impressions(log, 0, 30_000)
@@ -63,3 +62,17 @@ def test_aggregates_follow_the_budget_after_a_type_is_removed(tmp_path):
     for config in create_config(3000), new_config, new_config:
         builder.update_aggregates(config, now_ms)
     assert sum(part.event_count for part in builder.aggregates.parts) <= 1.5 * 3000
+    assert builder.build_graph().ignored_event_counts == {"impression": 30_000}
+
+
+@pytest.mark.parametrize(("impression_count", "expects_reread"), [(4000, False), (5000, True)])
+def test_events_of_a_removed_type_return_with_it(tmp_path, impression_count, expects_reread):
+    builder = Builder(tmp_path, log := MemoryLog())
+    append_impressions(log, 0, impression_count)
+    now_ms = append_day(log, 0)
+    for _ in range(2):
+        builder.update_aggregates(parse_config({"build": {"event_budget": 9000}}), now_ms)
+    assert builder.aggregates.event_count == 2000 + impression_count * (not expects_reread)
+    builder.update_aggregates(create_config(9000, impression_weight=1), now_ms)
+    assert (count_impressions(builder), bool(log.reads)) == (impression_count, expects_reread)
+    assert builder.build_graph().ignored_event_counts == {}

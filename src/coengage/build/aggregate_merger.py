@@ -1,6 +1,7 @@
 """Merges ranges of the log into the stored aggregates, in any order. See journal/stored-aggregates.md."""
 
 import math
+from collections import Counter
 from dataclasses import replace
 
 import numpy as np
@@ -25,6 +26,7 @@ from coengage.graph.retention import find_limit
 
 # The aggregates keep this multiple of the event budget, so that the graph's limit can rise without a reread.
 STORED_EVENTS_PER_BUDGET = 1.5
+MAX_REMOVED_EVENTS_PER_BUDGET = 0.5  # Up to this, a removed type is counted exactly, and returns without a reread.
 
 
 def _repartition(parts: list[AggregatePart], count: int) -> list[AggregatePart]:
@@ -68,6 +70,7 @@ class AggregateMerger:
             stored.rule,
             stored.max_level,
             list(self._config.events.weights),
+            list(stored.evicted_type_counts),
             f"aggregates-{self._round_count}",
         )
         results = self._executor.run_stage("merge", merge_part, inputs, len(indexes))
@@ -91,7 +94,7 @@ class AggregateMerger:
         return dict(zip(slots, self._executor.run_stage("split", split_slot, inputs, len(slots)), strict=True))
 
     def _lower_limit(self, aggregates: StoredAggregates) -> StoredAggregates:
-        """The events above the new `max_level` leave the files at the next merge."""
+        """The events above the new `max_level`, and those of newly evicted types, leave the files at the next merge."""
         results = self._results.values()
         level_counts = np.sum([result.level_counts for result in results], axis=0)[: aggregates.max_level + 1].tolist()
         limit = find_limit(level_counts, STORED_EVENTS_PER_BUDGET * self._event_budget)
@@ -99,6 +102,9 @@ class AggregateMerger:
         if limit.share < 1:  # One level is stored whole, and that of the unused types has no bound.
             max_level = min(max_level, MAX_USED_LEVEL)
         level_id_bytes = np.sum([result.level_id_bytes for result in results], axis=0).tolist()
+        removed_counts = sum((Counter(result.removed_type_counts) for result in results), Counter[str]())
+        if removed_counts.total() > MAX_REMOVED_EVENTS_PER_BUDGET * self._event_budget:
+            aggregates = replace(aggregates, evicted_type_counts={**removed_counts, **aggregates.evicted_type_counts})
         return replace(
             aggregates,
             max_level=max_level,

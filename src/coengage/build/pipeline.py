@@ -63,7 +63,7 @@ from coengage.build.tuning.planning import HoldoutCache, plan_tuning
 from coengage.config import Config
 from coengage.config.events import get_weight_unit, list_engagement_types
 from coengage.config.ranking import StoredRanking
-from coengage.core.aggregates import MAX_USED_LEVEL, StoredAggregates
+from coengage.core.aggregates import StoredAggregates
 from coengage.core.manifest import Manifest, ModelFiles
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
@@ -257,7 +257,7 @@ def build_graph(
         executor.run_stage("check-encoder", check_encoder, config.build, 1)
     aggregates = source if isinstance(source, StoredAggregates) else merge_source(executor, source, config, cut_time_ms)
     event_budget = config.build.event_budget
-    used_count = sum(aggregates.level_counts[: MAX_USED_LEVEL + 1])
+    used_count = aggregates.used_event_count
     events = select_events(aggregates, config, min(event_budget or used_count, used_count) or 1)
     events = events._replace(event_types=list_engagement_types(config.events.weights))
     tuning_plan = plan_tuning(executor, events, config, previous, build_graph, holdout_cache)
@@ -267,6 +267,7 @@ def build_graph(
     indexed, event_budget = assign_bounded_indexes(executor, aggregates, config, event_budget, budget_scale)
     plan = indexed.plan
     ignored_event_counts = sum((Counter(result.ignored_event_counts) for result in indexed.aggregates), Counter[str]())
+    ignored_event_counts |= Counter(aggregates.evicted_type_counts)
     header = Manifest(
         build_id=build_id,
         log_offset=log_offset,

@@ -44,6 +44,8 @@ class StoredAggregates:
     # Like `level_counts`, these are recomputed by the first merge of every build.
     level_id_bytes: tuple[int, ...] = ()  # The summed lengths of the counted events' user and item IDs.
     has_values: bool = False
+    # The removed types whose events are no longer stored, with their stored counts at that time.
+    evicted_type_counts: dict[str, int] = field(default_factory=dict)
 
     @property
     def files(self) -> list[FileReference]:

@@ -23,7 +23,7 @@ from coengage.graph.event_sets import (
 )
 from coengage.graph.influence import compute_influence
 from coengage.graph.lists import repeat_weights
-from coengage.graph.retention import mark_listed_types
+from coengage.graph.retention import count_unlisted_types, mark_listed_types
 from coengage.jit.compile import compile_kernel
 
 _MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30
@@ -145,10 +145,8 @@ def fold_pairs(
 
     The events of the other configured types add only to `event_count` and `event_checksum`.
     """
-    is_listed = mark_listed_types(events, event_weights)
-    ignored_counts = zip(events.types.decode_ids(), np.bincount(events.entries.types[~is_listed]), strict=False)
-    ignored_event_counts = {name: int(count) for name, count in ignored_counts if count}
-    events = events.select_entries(is_listed)
+    ignored_event_counts = count_unlisted_types(events, event_weights)
+    events = events.select_entries(mark_listed_types(events, event_weights))
     pair_hashes, timestamps = events.hash_pairs(), events.entries.times + events.entries.skews
     checksum = int(hash_columns(0, pair_hashes, events.types.hashes[events.entries.types], timestamps).sum())
     counts = ignored_event_counts, len(timestamps), checksum

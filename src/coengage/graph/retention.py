@@ -92,6 +92,11 @@ def mark_listed_types(events: EventSet, event_types: Collection[str]) -> NDArray
     return np.array([name in event_types for name in events.types.decode_ids()], np.bool_)[events.entries.types]
 
 
+def count_unlisted_types(events: EventSet, event_types: Collection[str]) -> dict[str, int]:
+    counts = np.bincount(events.entries.types[~mark_listed_types(events, event_types)])
+    return {name: int(count) for name, count in zip(events.types.decode_ids(), counts, strict=False) if count}
+
+
 def find_limit(level_counts: Sequence[int], event_budget: float) -> EventLimit:
     """Return the limit that selects `event_budget` events, but at least all of level 0."""
     totals = np.cumsum(level_counts)

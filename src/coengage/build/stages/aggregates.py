@@ -39,7 +39,13 @@ from coengage.graph.event_sets import (
     remove_future_copies,
     remove_unused_ids,
 )
-from coengage.graph.retention import EventLimit, compute_levels, mark_listed_types, select_retained
+from coengage.graph.retention import (
+    EventLimit,
+    compute_levels,
+    count_unlisted_types,
+    mark_listed_types,
+    select_retained,
+)
 from coengage.graph.sorting import sort_lexically
 
 RowFilter: TypeAlias = Callable[[pa.Table], pa.Table]
@@ -200,6 +206,7 @@ class MergeInputs(NamedTuple):
     rule: RetentionRule
     max_level: int
     event_types: Collection[str]
+    evicted_types: Collection[str]
     name: str
 
 
@@ -211,6 +218,7 @@ class MergeResult(NamedTuple):
     level_id_bytes: NDArray[np.int64]
     has_values: bool
     has_used_rows: bool  # Whether a row that passed the filter has a type with a positive weight.
+    removed_type_counts: dict[str, int]
 
 
 def _remove_outdated(events: EventSet, stored_offset: int, first_epoch: int, row_filter: RowFilter) -> EventSet:
@@ -263,7 +271,9 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
     id_bytes = np.diff(events.users.ids.offsets)[events.entries.users]
     id_bytes += np.diff(events.items.ids.offsets)[events.entries.items]
     level_id_bytes = np.bincount(levels, id_bytes * is_counted, MAX_LEVEL + 1).astype(np.int64)
-    events = events.select_entries(levels <= inputs.max_level)
+    events = events.select_entries((levels <= inputs.max_level) & ~mark_listed_types(events, inputs.evicted_types))
     file = write_part(store, inputs.name, part, events)
-    has_values = bool(events.entries.values.any())
-    return MergeResult(file, len(events.entries.users), level_counts, totals, level_id_bytes, has_values, has_used_rows)
+    has_values, removed_counts = bool(events.entries.values.any()), count_unlisted_types(events, inputs.event_types)
+    return MergeResult(
+        file, len(events.entries.users), level_counts, totals, level_id_bytes, has_values, has_used_rows, removed_counts
+    )

@@ -61,7 +61,12 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     has_lower_levels |= previous.rank_version < RANK_VERSION
     if rule.first_epoch < previous.rule.first_epoch or (has_lower_levels and previous.max_level < MAX_LEVEL):
         previous = _mark_unread(previous)
-    return replace(previous, rule=rule)
+    evicted = {
+        name: count for name, count in previous.evicted_type_counts.items() if name not in cut.config.events.weights
+    }
+    if evicted != previous.evicted_type_counts:
+        previous = _mark_unread(previous)
+    return replace(previous, rule=rule, evicted_type_counts=evicted)
 
 
 def _split_rounds(segments: Sequence[Segment], max_row_count: int) -> Iterator[list[Segment]]:
