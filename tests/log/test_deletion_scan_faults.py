@@ -12,8 +12,9 @@ from coengage.events.timestamps import get_time_ms
 from coengage.log.maintenance.deletion_completion import DeletionCompleter
 from coengage.log.reader import SegmentReader
 from coengage.log.write import user_scan
+from coengage.log.write.deletion_locks import DeletionLock
 from coengage.log.write.origin import WriteOrigin
-from tests.log.test_deletion_scans import delete_without_scan, wait_for_lock_count
+from tests.log.test_deletion_scans import count_locks, delete_without_scan, wait_for_lock_count
 from tests.support.archived_log import open_empty_log
 from tests.support.backups import back_up, empty_log, read_backup_events, restore
 from tests.support.cluster_storage import StorageCluster
@@ -88,24 +89,51 @@ async def test_deletion_without_a_write_id_of_an_active_user_can_wait_for_anothe
 
     tasks, find_events = [], user_scan.UserScan.find_events
     monkeypatch.setattr("coengage.log.write.deletion_queue._LOCK_TIMEOUTS", [60.0])
-    monkeypatch.setattr("coengage.log.write.pending_deletions._MIN_TIMEOUT", 60.0)
+    monkeypatch.setattr("coengage.log.write.pending_deletions._LOCK_TIMEOUT", 60.0)
     monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 60)
     monkeypatch.setattr(user_scan.UserScan, "find_events", append_during_scan)
     await log.writer.append_deletions(["other"], origin=WriteOrigin(write_id=generate_write_id(get_time_ms() + 90_000)))
     assert await tasks[0] < await tasks[1]
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="writes4-3: a slow scan outlasts the deletion's lock")
-async def test_deletion_without_a_write_id_of_an_active_user_survives_a_slow_scan(log, monkeypatch):
+@pytest.mark.parametrize("backfill", [False, True])
+async def test_deletion_without_a_write_id_of_an_active_user_survives_a_slow_scan(log, monkeypatch, backfill):
     async def stall_first_scan(*arguments):
         if not tasks:
-            event = log.append_events(1, user_id="user", timestamp=FUTURE_MS, backfill=True)
-            tasks.append(asyncio.create_task(event))
-            await asyncio.wait(tasks)
+            await wait_for_lock_count(log, {2})
+            tasks.append(
+                asyncio.create_task(log.append_events(1, user_id="user", timestamp=FUTURE_MS, backfill=backfill))
+            )
+            for _ in range(3):  # The first shares the group of the locked batch.
+                other_event = log.append_events(1, user_id="other", timestamp=FUTURE_MS)
+                other_offsets.append(await asyncio.create_task(other_event))
+            await asyncio.wait(tasks, timeout=5)
         return await scan_log(*arguments)
 
-    tasks, scan_log = [], user_scan.UserScan._scan_log
+    tasks, other_offsets, scan_log = [], [], user_scan.UserScan._scan_log
     monkeypatch.setattr(user_scan, "_SCAN_TIMEOUT", 60)
-    monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 120)
+    monkeypatch.setattr("coengage.log.write.pending_deletions._LOCK_TIMEOUT", 60.0)
+    for queue in log.writer._deletion_queue, log.writer._live_queue:
+        monkeypatch.setattr(queue, "_max_batch_age", 120)
     monkeypatch.setattr(user_scan.UserScan, "_scan_log", stall_first_scan)
-    assert await log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 5)) < await tasks[0]
+    offset = await log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 5))
+    assert other_offsets[2] < offset < await tasks[0]
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
+@pytest.mark.parametrize("backfill", [False, True])
+async def test_events_remove_an_exclusive_lock_that_is_not_renewed(log, backfill):
+    user_ids = log.generate_events(1, "user")["user_id"]
+    await DeletionLock(log.etcd, is_exclusive=True).lock_users(user_ids, 0, get_time_ms(), 1.0)
+    await log.append_events(1, user_id="user", timestamp=FUTURE_MS, backfill=backfill)
+    assert await count_locks(log) == 0
+
+
+async def test_locked_batch_is_refused_alone_before_its_deadline(log, monkeypatch):
+    monkeypatch.setattr("coengage.log.write.writer._MIN_COMMIT_SECONDS", 60)
+    monkeypatch.setattr("coengage.log.write.deletion_locks._MAX_AGE_MS", 600_000)
+    user_ids = log.generate_events(1, "user")["user_id"]
+    await DeletionLock(log.etcd, is_exclusive=True).lock_users(user_ids, 0, get_time_ms(), 600)
+    appends = (log.append_events(1, user_id=user_id, timestamp=FUTURE_MS) for user_id in ("first", "user", "last"))
+    first_offset, refusal, last_offset = await asyncio.gather(*appends, return_exceptions=True)
+    assert "is being deleted" in str(refusal) and first_offset == last_offset > 0

@@ -107,6 +107,7 @@ async def test_stalled_deletion_without_a_write_id_does_not_erase_a_later_event(
 
     find_events = UserScan.find_events
     monkeypatch.setattr(UserScan, "find_events", append_after_scan)
+    monkeypatch.setattr("coengage.log.write.pending_deletions._LOCK_TIMEOUT", 0)  # As if the server were paused.
     with pytest.raises(UnavailableError, match="a later event of the user"):
         await log.delete_user("user")
     assert await log.read_all_rows() == log.get_expected_rows()

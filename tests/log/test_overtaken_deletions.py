@@ -32,6 +32,7 @@ async def test_overtaken_deletion_is_refused_after_any_scan(log, monkeypatch, sc
     await log.append_events(1, user_id="other", timestamp=FUTURE_MS)
     with monkeypatch.context() as patch:
         patch.setattr(log.writer._deletion_queue, "_max_batch_age", 120)
+        patch.setattr("coengage.log.write.pending_deletions._LOCK_TIMEOUT", 0)  # As if the server were paused.
         patch.setattr(user_scan, "_estimate_size", lambda *_: 5 << 20 if scan_state == "large" else 1)
         patch.setattr(user_scan.UserScan, "find_events", append_after_scan)
         with pytest.raises(UnavailableError, match="while the request waited"):
@@ -52,7 +53,7 @@ async def test_event_waits_beyond_the_lock_timeout_while_a_scan_advances(log, mo
         return await find_events(*arguments)
 
     tasks, find_events = [], user_scan.UserScan.find_events
-    monkeypatch.setattr("coengage.log.write.pending_deletions._MIN_TIMEOUT", 60.0)
+    monkeypatch.setattr("coengage.log.write.pending_deletions._LOCK_TIMEOUT", 60.0)
     monkeypatch.setattr(log.writer._deletion_queue, "_max_batch_age", 120)
     monkeypatch.setattr(user_scan.UserScan, "find_events", append_during_scan)
     assert await log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 5)) < await tasks[0]

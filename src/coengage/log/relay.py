@@ -25,7 +25,7 @@ from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.write.commit_pacing import CommitPacer
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import MARKER_PREFIXES, MarkerStore
-from coengage.log.write.deletion_locks import UnlockedUsersCheck
+from coengage.log.write.deletion_locks import UnlockedUsersCheck, UsersLockedError, find_locked_tables
 from coengage.log.write.origin import SettledWritesError
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.stalled_events import StalledEventCheck
@@ -48,7 +48,7 @@ class AppendRelay:
         self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock, poller.create_attached_read)
         reader = SegmentReader(uploader.files, config.cluster.storage_nodes, range(SLOT_COUNT))
         self._deletion_markers = MarkerStore(etcd, reader, clock, MARKER_PREFIXES[RecordType.DELETION])
-        self._lock_check = UnlockedUsersCheck(etcd, clock)
+        self._lock_check = UnlockedUsersCheck(etcd, clock, is_live=True)
         self._commit_lock = asyncio.Lock()
         self._requests: list[AppendRequest] = []
         self._waits: list[tuple[float, float]] = []  # When each request's group began to wait, and when it arrived.
@@ -118,9 +118,15 @@ class AppendRelay:
                 write = write._replace(checks=[self._lock_check, check])
                 return dict.fromkeys(names, await self._committer.attempt_save(write, senders))
         except SettledWritesError as error:
-            refused_indexes = error.outcomes.keys()
+            refused_indexes = set(error.outcomes)
+        except UsersLockedError as error:
+            refused_indexes = await asyncio.to_thread(_find_locked_requests, error, requests)
         other_requests = [request for index, request in enumerate(requests) if index not in refused_indexes]
         return {names[index]: 0 for index in refused_indexes} | await self._save_current_requests(other_requests, True)
+
+
+def _find_locked_requests(error: UsersLockedError, requests: Sequence[AppendRequest]) -> set[int]:
+    return find_locked_tables(error.locks, [_decode_rows([request]) for request in requests])
 
 
 def _combine_segments(requests: Sequence[AppendRequest]) -> SegmentWrite:

@@ -42,6 +42,7 @@ class Group:
     batches: list[Batch] = field(default_factory=list)
     byte_count: int = 0
     last_arrival_time: float = 0.0  # In this queue.
+    has_deferred_batches: bool = False  # An earlier group has left them out.
     is_nonempty: asyncio.Event = field(default_factory=asyncio.Event)
     is_full: asyncio.Event = field(default_factory=asyncio.Event)
 

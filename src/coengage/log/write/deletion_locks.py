@@ -1,6 +1,7 @@
 """Keeps a user's events from being saved between a deletion's scan and its commit. See journal/write-order.md.
 
 A commit of such events waits for the lock, and removes it after a timeout. The deletion then scans again.
+The events of an exclusive lock's users wait apart from all others, for as long as its server renews it.
 """
 
 import asyncio
@@ -8,18 +9,19 @@ import contextlib
 import functools
 import math
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from coengage.core.clock import read_clock
 from coengage.core.ids import hash_ids
+from coengage.core.rows import compute_offsets
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
+from coengage.events.schema import concatenate_events
 from coengage.log.segment import Segment
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.transport.cluster_clock import ClusterClock
@@ -45,6 +47,41 @@ class _LockedUsers(msgspec.Struct, array_like=True):
     after_timestamp: int  # Readers drop the copies of events up to it, so those need no lock.
     created_at_ms: int
     timeout: float
+    is_exclusive: bool = False  # Its `timeout` counts from `created_at_ms`.
+
+    def get_age_ms(self, clock: ClusterClock) -> int:
+        return abs(clock.convert_time(read_clock()).earliest_ms - self.created_at_ms)
+
+    def excludes_events(self, clock: ClusterClock) -> bool:
+        return self.is_exclusive and self.get_age_ms(clock) < 1000 * self.timeout
+
+    def match_events(self, events: pa.Table) -> NDArray[np.intp]:
+        """Return the indexes of the locked rows."""
+        rows = np.flatnonzero(events["timestamp"].to_numpy() > self.after_timestamp)
+        user_hashes = _hash_users(events["user_id"].take(rows), self.seed)
+        return rows[np.isin(user_hashes, np.frombuffer(self.user_hashes, np.uint32))]
+
+
+class UsersLockedError(Exception):
+    """A commit has events of the users of exclusive `locks`."""
+
+    def __init__(self, locks: list[_LockedUsers]) -> None:
+        self.locks = locks
+
+
+_DECODER = msgspec.msgpack.Decoder(_LockedUsers)
+
+
+async def read_exclusive_locks(etcd: EtcdClient, clock: ClusterClock) -> list[_LockedUsers]:
+    locks = [_DECODER.decode(item.value) for item in (await etcd.range(LOCKS_PREFIX, prefix=True)).items]
+    return [lock for lock in locks if lock.excludes_events(clock)]
+
+
+def find_locked_tables(locks: Sequence[_LockedUsers], tables: Sequence[pa.Table]) -> set[int]:
+    """Return the indexes of the `tables` that have an event of the users of `locks`."""
+    events, offsets = concatenate_events(tables), compute_offsets(np.array([len(table) for table in tables]))
+    rows = np.concatenate([lock.match_events(events) for lock in locks])
+    return set(np.unique(offsets.searchsorted(rows, "right") - 1).tolist())
 
 
 def _hash_users(user_ids: pa.ChunkedArray, seed: int) -> NDArray[np.uint32]:
@@ -54,13 +91,14 @@ def _hash_users(user_ids: pa.ChunkedArray, seed: int) -> NDArray[np.uint32]:
 class DeletionLock(CommitCheck):
     """The deletion's commit requires the lock, and releases it."""
 
-    def __init__(self, etcd: EtcdClient) -> None:
-        self._etcd, self._key, self.revision = etcd, LOCKS_PREFIX, 0
+    def __init__(self, etcd: EtcdClient, is_exclusive: bool = False) -> None:
+        self._etcd, self._is_exclusive, self._key, self.revision = etcd, is_exclusive, LOCKS_PREFIX, 0
 
     async def lock_users(self, user_ids: pa.ChunkedArray, after_timestamp: int, now_ms: int, timeout: float) -> None:
         """Replace the previous lock, so that those of failed deletions don't fill etcd."""
         key, seed = LOCKS_PREFIX + secrets.token_hex(8), secrets.randbits(31)
-        users = _LockedUsers(1, seed, _hash_users(user_ids, seed).tobytes(), after_timestamp, now_ms, timeout)
+        user_hashes = _hash_users(user_ids, seed).tobytes()
+        users = _LockedUsers(1, seed, user_hashes, after_timestamp, now_ms, timeout, self._is_exclusive)
         operations = [
             Put(key, msgspec.msgpack.encode(users)),
             Put(_NEWEST_LOCK_KEY, b""),
@@ -96,8 +134,9 @@ class DeletionLock(CommitCheck):
 class UnlockedUsersCheck(CommitCheck):
     """Serves all commits of one writer in turn, so that only a new lock rejects a transaction."""
 
-    def __init__(self, etcd: EtcdClient, clock: ClusterClock) -> None:
-        self._etcd, self._clock = etcd, clock
+    def __init__(self, etcd: EtcdClient, clock: ClusterClock, is_live: bool = False) -> None:
+        """With `is_live`, an exclusive lock raises UsersLockedError, because other events share the commit."""
+        self._etcd, self._clock, self._is_live = etcd, clock, is_live
         self._unlocked_revision = 0  # No lock up to this revision still exists.
 
     @contextlib.contextmanager
@@ -105,7 +144,7 @@ class UnlockedUsersCheck(CommitCheck):
         self._row_count, self._get_events = row_count, functools.cache(get_events)
         self._checked_revision, self._wait_start = self._unlocked_revision, math.inf
         self._rejection_count = 0
-        self._timeouts: dict[str, float | None] = {}  # By the key of a lock.
+        self._locks: dict[str, _LockedUsers | None] = {}  # By key. None if the commit has no event of its users.
         try:
             yield
         finally:
@@ -139,30 +178,31 @@ class UnlockedUsersCheck(CommitCheck):
             self._unlocked_revision = result.revision
         return bool(newest_lock.items)
 
-    async def _must_wait(self, locks: list[KeyValue]) -> bool:
-        """Remove the `locks` of this commit's users once all their timeouts have passed. They share one wait."""
-        timeouts = {}
-        for item in locks:
-            if item.key not in self._timeouts:
+    async def _must_wait(self, items: list[KeyValue]) -> bool:
+        """Remove the locks of this commit's users once all their timeouts have passed. They share one wait."""
+        locks = {}
+        for item in items:
+            if item.key not in self._locks:
                 is_small = self._row_count + len(item.value) // 4 <= _MAX_INLINE_ROWS
-                timeout = self._find_timeout(item) if is_small else await asyncio.to_thread(self._find_timeout, item)
-                self._timeouts[item.key] = timeout
-            if (timeout := self._timeouts[item.key]) is not None:
-                timeouts[item.key] = timeout
-        if timeouts:
+                lock = self._match_lock(item) if is_small else await asyncio.to_thread(self._match_lock, item)
+                self._locks[item.key] = lock
+            if (lock := self._locks[item.key]) is not None:
+                locks[item.key] = lock
+        if exclusive_locks := [lock for lock in locks.values() if lock.excludes_events(self._clock)]:
+            if self._is_live:
+                raise UsersLockedError(exclusive_locks)
+            return True
+        if timeouts := [lock.timeout for lock in locks.values() if not lock.is_exclusive]:
             self._wait_start = min(self._wait_start, read_clock())
-            if read_clock() < self._wait_start + max(timeouts.values()):
+            if read_clock() < self._wait_start + max(timeouts):
                 return True
-        for key in timeouts:
+        for key in locks:
             await self._etcd.delete(key)
         return False
 
-    def _find_timeout(self, item: KeyValue) -> float | None:
-        """Return the seconds after which this commit removes a lock, or None if it doesn't wait for it."""
-        users = msgspec.msgpack.decode(item.value, type=_LockedUsers)
-        if abs(self._clock.convert_time(read_clock()).earliest_ms - users.created_at_ms) > _MAX_AGE_MS:
-            return 0.0
-        events = self._get_events()
-        user_ids = events["user_id"].filter(pc.greater(events["timestamp"], users.after_timestamp))
-        is_locked = np.isin(_hash_users(user_ids, users.seed), np.frombuffer(users.user_hashes, np.uint32))
-        return users.timeout if is_locked.any() else None
+    def _match_lock(self, item: KeyValue) -> _LockedUsers | None:
+        """Return the lock if this commit must wait for it or remove it."""
+        lock = _DECODER.decode(item.value)
+        if lock.get_age_ms(self._clock) > _MAX_AGE_MS:
+            return msgspec.structs.replace(lock, timeout=0.0)
+        return lock if len(lock.match_events(self._get_events())) else None

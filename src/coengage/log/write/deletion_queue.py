@@ -38,7 +38,7 @@ class DeletionQueue(RecordQueue):
     def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float, scan: UserScan) -> None:
         super().__init__(committer, markers, max_batch_age)
         self._scan, self._lock = scan, DeletionLock(markers.etcd)
-        self._pending_lock = PendingDeletionLock(markers, scan)
+        self._pending_lock = PendingDeletionLock(markers)
 
     def append(self, rows: pa.Table, origin: WriteOrigin) -> asyncio.Future[int]:
         offset = super().append(rows, origin)

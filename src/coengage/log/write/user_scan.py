@@ -83,7 +83,6 @@ class ScanResult(NamedTuple):
 class UserScan:
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient) -> None:
         self._config, self._etcd, self._files = config, etcd, files
-        self.progress_time = 0.0  # The `read_clock` value at which a scan last started or received rows.
 
     async def find_events(
         self, user_ids: pa.Array, after_timestamp: int, after_revision: int, commit_deadline: float
@@ -91,7 +90,7 @@ class UserScan:
         """Find the users' events that follow both bounds. Within the limits, the newest segments come first."""
         tables = [ROW_SCHEMAS[RecordType.EVENT].empty_table()]
         scan_log = functools.partial(self._scan_log, user_ids, after_timestamp, after_revision, tables, MAX_SCAN_BYTES)
-        is_complete, self.progress_time = False, read_clock()
+        is_complete = False
         remaining_seconds = commit_deadline - read_clock() - _RESCAN_TIMEOUT - _COMMIT_SECONDS
         for timeout in min(_SCAN_TIMEOUT, max(remaining_seconds, _RESCAN_TIMEOUT)), _RESCAN_TIMEOUT:
             try:
@@ -155,7 +154,6 @@ class UserScan:
                 reader = SegmentReader(self._files, self._config.cluster.storage_nodes, slots, archive=archive)
                 async with contextlib.aclosing(reader.read_groups(segments)) as groups:
                     async for _, rows in groups:
-                        self.progress_time = read_clock()
                         if events := await asyncio.to_thread(select_events, rows):
                             tables.append(events)
         return len(local_segments) + len(bundles) == len(candidates)

@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
+from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient, Put
@@ -25,7 +26,7 @@ from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.commit_queue import Batch, CommitQueue, Group
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import COMMAND_MARKERS_PREFIX, MARKER_PREFIXES, MarkerStore
-from coengage.log.write.deletion_locks import UnlockedUsersCheck
+from coengage.log.write.deletion_locks import UnlockedUsersCheck, find_locked_tables, read_exclusive_locks
 from coengage.log.write.deletion_queue import DeletionQueue
 from coengage.log.write.deletion_times import wait_for_deletion_times
 from coengage.log.write.direct_queues import AttributeQueue, DirectQueue, HideQueue, RetractionQueue
@@ -41,6 +42,8 @@ from coengage.transport.files.client import FileClient
 MAX_BATCH_AGE, MAX_BACKFILL_AGE, MAX_RETRACTION_AGE = 10.0, 60.0, 55.0
 _MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which would delay the relay's commit.
 _MAX_INLINE_BYTES = 1 << 20  # Larger groups are encoded in a thread.
+_LOCK_POLL_INTERVAL = 0.05
+_MIN_COMMIT_SECONDS = 1.5  # A deferred batch with less time is refused, because its group would share its deadline.
 
 
 class LogWriter:
@@ -183,6 +186,8 @@ class _LiveQueue(CommitQueue):
 
     async def _save_group(self, group: Group) -> None:
         checked_revision = 0
+        if group.has_deferred_batches:
+            await self._defer_locked_batches(group)
         while batches := self._remove_finished(group.batches):
             write = await _encode_events(self._config, batches, SLOT_COUNT)
             try:
@@ -199,6 +204,25 @@ class _LiveQueue(CommitQueue):
                 for index, refusal in error.outcomes.items():
                     batches[index].set_outcome(refusal)
             checked_revision = check.checked_revision
+            await self._defer_locked_batches(group)
+
+    async def _defer_locked_batches(self, group: Group) -> None:
+        """Move the batches that a pending deletion has locked to the next group, so that no other waits for it."""
+        locks, batches = await read_exclusive_locks(self._etcd, self._clock), self._remove_finished(group.batches)
+        if not (locks and batches):
+            return
+        locked_indexes = await asyncio.to_thread(find_locked_tables, locks, [batch.rows for batch in batches])
+        group.batches = [batch for index, batch in enumerate(batches) if index not in locked_indexes]
+        next_group = self._group
+        for batch in (batches[index] for index in sorted(locked_indexes)):
+            if self._get_deadline([batch]) - read_clock() < _MIN_COMMIT_SECONDS:
+                batch.set_outcome(UnavailableError("a user of the batch is being deleted: send it again"))
+                continue
+            next_group.batches.append(batch)
+            next_group.byte_count += batch.rows.get_total_buffer_size()
+            next_group.has_deferred_batches, next_group.last_arrival_time = True, read_clock()
+        if next_group.has_deferred_batches:
+            asyncio.get_running_loop().call_later(_LOCK_POLL_INTERVAL, next_group.is_nonempty.set)
 
     async def _send_to_relay(
         self, group: Group, write: SegmentWrite, batches: Sequence[Batch], checked_revision: int
