@@ -7,11 +7,15 @@ from unittest.mock import Mock
 import pytest
 
 from coengage.core.resources import MemoryShortageError
+from coengage.etcd.client import Put
+from coengage.log.catalog import NEWEST_RETRACTION_KEY
 from coengage.publication import switch
 from coengage.publication.progress import BuildError
 from coengage.publication.records import PublicationState, ServerReport, ShardLoadState, Snapshot, VersionRecord
+from coengage.roles.server.versions.held_versions import HeldVersions, _HeldVersion
 from coengage.roles.server.versions.version_loader import VersionLoader
 from tests.controller.test_publication import cluster, start_servers, wait_for, wait_for_version  # noqa: F401
+from tests.support.publication_cluster import cancel_task
 from tests.support.publication_simulation import create_graph
 
 # ruff: noqa: F811
@@ -124,3 +128,52 @@ def test_server_offers_an_unload_only_if_the_next_image_would_fit(image_mib, exp
     host.versions[1] = Mock(manifest=create_manifest(300), shard=0)
     host.get_feed = lambda _: Mock(account=Mock(get_shared_bytes=lambda: 500 << 20, get_event_bytes=lambda: 50 << 20))
     assert host.estimate_unload_cost(1, create_manifest(image_mib), 0) == expected_cost
+
+
+@pytest.mark.parametrize(("retraction_bound", "expected_cost"), [(10, None), (11, 3)])
+def test_server_offers_an_unload_for_its_current_graph_only_after_a_retraction(retraction_bound, expected_cost):
+    versions = HeldVersions("a", None, Mock(estimate_unload_cost=lambda *_: 3), None, None, None, None)
+    current = _HeldVersion(1, create_graph("build", 1), ShardLoadState(0, "ready"), [], 10)
+    refused = _HeldVersion(
+        2, current.graph, ShardLoadState(0), [], retraction_bound, manifest=Mock(), lacks_memory=True
+    )
+    versions._get_current_version = lambda: current
+    assert versions._estimate_unload_cost(refused) == expected_cost
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory6-4: the last ready replica leaves at once")
+async def test_shard_has_a_ready_replica_after_the_other_one_leaves(cluster, monkeypatch):
+    serving, unloading = await start_limited_servers(cluster, monkeypatch)
+    unloading.host.replay_allowed.clear()
+    publication = asyncio.create_task(cluster.publish_graph("second", shard_count=1))
+    cluster.push_async_callback(cancel_task, publication)
+    await wait_for(lambda: list(unloading.host.shards) == [2], "only the next version")
+    await serving.reconciler.leave()
+    assert unloading.shared.read().version
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "ab",
+        pytest.param(
+            "a", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="weakened-1: a shard's only server")
+        ),
+    ],
+)
+async def test_retraction_is_replayed_with_memory_for_one_version(cluster, monkeypatch, names):
+    servers = await start_servers(cluster, names, shard_count=1)
+    if len(servers) > 1:
+        monkeypatch.setattr(switch, "REJECTION_TIMEOUT", 100)
+        monkeypatch.setattr(switch, "EVICTION_TIMEOUT", 100)
+    for server in servers:
+        limit_to_one_version(server, 0)
+    await cluster.etcd.txn([], [Put(NEWEST_RETRACTION_KEY, b"")])
+
+    def is_settled():
+        publication = cluster.loop.publication
+        return publication.current.version > 1 or publication.last_version > 2
+
+    await wait_for(is_settled, "the publication or the rejection of the replay")
+    assert cluster.loop.publication.current.version > 1
+    await wait_for_version(servers, cluster.loop.publication.current.version)

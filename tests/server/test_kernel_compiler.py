@@ -4,13 +4,16 @@ import os
 import subprocess
 import sys
 
-import pytest
-
 from benchmarks.support.cluster_setup import list_processes
 from coengage import Client
 from coengage.roles.server import kernel_compiler
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import generate_group_events
+
+COMPILE_SCRIPT = (
+    "from coengage.jit.compile import get_declared_types; from coengage.retrieval.live.pool import clear_pool; "
+    "clear_pool.compile(get_declared_types(clear_pool))"
+)
 
 
 def measure_private_bytes(directory):
@@ -33,11 +36,33 @@ def test_cold_kernel_cache_does_not_enlarge_a_server(tmp_path, monkeypatch):
     assert cold_bytes < warm_bytes + (200 << 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory4-2: each process compiles an unwritable cache")
-def test_compiler_also_runs_with_an_unwritable_cache():
-    script = f"import {kernel_compiler.__name__} as compiler; print(compiler.can_fill_kernel_cache())"
-    environment = os.environ | {"NUMBA_CACHE_DIR": f"{os.devnull}/kernels"}
-    assert subprocess.check_output([sys.executable, "-c", script], env=environment) == b"True\n"
+def run_script(script, **environment):
+    return subprocess.check_output([sys.executable, "-c", script], env=os.environ | environment, text=True).split()
+
+
+def test_server_loads_the_compilers_kernels_if_its_cache_is_unwritable(tmp_path):
+    script = f"""
+import pathlib, subprocess, sys
+from coengage.jit.compile import get_declared_types
+from coengage.retrieval.live.pool import clear_pool
+from coengage.roles.server import kernel_compiler
+kernel_compiler.replace_unwritable_cache(pathlib.Path({str(tmp_path)!r}))
+print(kernel_compiler.can_fill_kernel_cache())
+subprocess.run([sys.executable, "-c", {COMPILE_SCRIPT!r}], check=True)
+clear_pool.compile(get_declared_types(clear_pool))
+print(len(clear_pool.stats.cache_hits))
+"""
+    assert run_script(script, NUMBA_CACHE_DIR=f"{os.devnull}/kernels") == ["True", "1"]
+
+
+def test_kernel_of_another_cpu_does_not_count_as_compiled(tmp_path):
+    script = (
+        "from coengage.retrieval.warmup import clear_pool, is_compiled; "
+        f"print(is_compiled(clear_pool)); {COMPILE_SCRIPT}"
+    )
+    generic_cpu = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""}
+    outputs = [run_script(script, NUMBA_CACHE_DIR=str(tmp_path), **cpu) for cpu in (generic_cpu, {}, {}, generic_cpu)]
+    assert outputs == [["False"], ["False"], ["True"], ["True"]]
 
 
 def test_compiler_exits_with_its_parent(tmp_path):

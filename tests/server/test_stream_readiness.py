@@ -1,8 +1,12 @@
 """A version is not ready while a reachable shard's stream would degrade its responses."""
 
 import asyncio
+from pathlib import Path
+from unittest.mock import Mock
 
+from coengage.roles.server.versions import version_loader
 from coengage.roles.server.versions.activity_streams import ActivityStream
+from tests.server.test_full_state_blocks_next_graph import host  # noqa: F401
 from tests.server.test_live_feed import cluster  # noqa: F401
 from tests.support.waiting import wait_until_async
 
@@ -38,3 +42,24 @@ async def test_resumed_stream_is_not_unreachable_before_its_first_attempt(cluste
     await receiver.apply_log([], 1)
     await asyncio.sleep(0)
     assert receiver.feed.has_late_stream(MAX_LAG)
+
+
+async def test_peer_that_has_not_started_its_replay_is_reachable(cluster, host, monkeypatch):  # noqa: F811
+    """Servers read at different times that all shards are mapped. Responses have the flag until the stream arrives."""
+    sender = await cluster.start_server(1)
+    sender.feed.pause()
+    monkeypatch.setattr(version_loader, "LiveFeed", lambda *_: sender.feed)
+    await host.load(1, Mock(shard_count=2), 1, Path("image"))
+    receiver = await cluster.start_server(0)
+    await receiver.apply_log([], 1)
+
+    async def has_subscribed():
+        return sender.feed._sender.transports or receiver.feed._streams[0].is_unreachable
+
+    await wait_until_async(has_subscribed, "the answer to the subscription")
+    assert receiver.loaded.is_pool_degraded()
+    assert receiver.feed.has_late_stream(MAX_LAG)
+    sender.feed.resume(1)
+    await sender.apply_log([], 1)
+    await receiver.wait_for_streams(1)
+    assert not receiver.feed.has_late_stream(MAX_LAG)

@@ -75,6 +75,7 @@ class ShardLoadState(msgspec.Struct, frozen=True):
     malformed: bool = False  # The files match their checksums, but fail validation.
     # If the version would fit without the current one: the number of peers that read the current one's activities here.
     unload_cost: int | None = None
+    is_error_transient: bool = False  # The failed attempts span less than REJECTION_TIMEOUT.
 
 
 class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings"}):

@@ -224,7 +224,8 @@ class SwitchStateMachine:
             if malformed := [load_state.error for load_state in group if load_state.malformed]:
                 return malformed[0]
             is_unloadable = all(load_state.error for load_state in group)
-            if is_unloadable and self._measure_duration("unloadable", version, shard) >= REJECTION_TIMEOUT:
+            is_overdue = is_unloadable and self._measure_duration("unloadable", version, shard) >= REJECTION_TIMEOUT
+            if is_overdue and not any(load_state.is_error_transient for load_state in group):  # A retry can be slow.
                 cause = group[0].error if group else f"server_count={len(self._servers)}, shard_count={len(groups)}"
                 return f"no server can load shard={shard}: {cause}"
         return None

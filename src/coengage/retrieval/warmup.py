@@ -1,10 +1,10 @@
 """Compiles the serving kernels, or loads them from the cache, before the first request needs them."""
 
 import contextlib
+import pickle
 import subprocess
 import sys
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -49,7 +49,14 @@ def _compile_group(group: tuple[Any, ...]) -> None:
 
 
 def is_compiled(kernel: Any) -> bool:
-    return bool(kernel.signatures) or any(Path(kernel.stats.cache_path).glob(f"*.{kernel.__name__}-*.nbi"))
+    """Return whether `kernel` is loaded, or is cached for this CPU."""
+    if kernel.signatures:
+        return True
+    try:
+        keys = kernel._cache._cache_file._load_index()
+    except (OSError, EOFError, pickle.UnpicklingError):
+        return False
+    return any(target == kernel.targetctx.codegen().magic_tuple() for _, target, _ in keys)
 
 
 @contextlib.contextmanager

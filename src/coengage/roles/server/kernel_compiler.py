@@ -5,11 +5,16 @@ import os
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
+import numba
+
+from coengage.jit.cache import KernelCache
 from coengage.retrieval.warmup import KERNEL_GROUPS, compile_kernels, is_compiled
 from coengage.roles.server.batching.direct import DIRECT_KERNELS, compile_direct_kernel
 
 _POLL_INTERVAL = 0.1
+_KERNELS = [kernel for group in (*KERNEL_GROUPS, DIRECT_KERNELS) for kernel in group]
 
 
 def compile_all_kernels() -> None:
@@ -19,8 +24,18 @@ def compile_all_kernels() -> None:
 
 def can_fill_kernel_cache() -> bool:
     """Return whether the cache lacks a serving kernel, and can store it."""
-    kernels = [kernel for group in (*KERNEL_GROUPS, DIRECT_KERNELS) for kernel in group]
-    return any(not is_compiled(kernel) and os.access(kernel.stats.cache_path, os.W_OK) for kernel in kernels)
+    return any(not is_compiled(kernel) and os.access(kernel.stats.cache_path, os.W_OK) for kernel in _KERNELS)
+
+
+def replace_unwritable_cache(directory: Path) -> None:
+    """If the cache lacks a serving kernel and can't store it, use `directory` in this process and its subprocesses."""
+    if all(os.access(kernel.stats.cache_path, os.W_OK) or is_compiled(kernel) for kernel in _KERNELS):
+        return
+    for kernel in _KERNELS:
+        source_hash = Path(kernel.stats.cache_path).parent.name  # See `compile_kernel`.
+        numba.config.CACHE_DIR = str(directory.absolute() / source_hash)
+        kernel._cache = KernelCache(kernel.py_func)
+    numba.config.CACHE_DIR = os.environ["NUMBA_CACHE_DIR"] = str(directory.absolute())
 
 
 async def fill_kernel_cache() -> None:

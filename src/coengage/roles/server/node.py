@@ -23,6 +23,7 @@ from coengage.roles.server.control_channel import Handlers
 from coengage.roles.server.failover import FAILOVER_PORT_OFFSET
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.tls import read_public_certificate
+from coengage.roles.server.kernel_compiler import replace_unwritable_cache
 from coengage.roles.server.listener import open_listener
 from coengage.roles.server.main_requests import MainProcessService
 from coengage.roles.server.metrics import METRICS_ROW_BYTES, SharedMetrics
@@ -142,6 +143,7 @@ async def run_node(config: Config, config_path: Path) -> None:
     """Run a server until cancelled, then finish the requests in progress."""
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
     configure_allocators()
+    replace_unwritable_cache(config.node.data_directory / "kernels")
     compile_event_loop_kernels()
     load_event_decoder()
     gc.freeze()

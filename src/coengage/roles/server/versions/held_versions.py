@@ -15,6 +15,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.resources import MemoryShortageError
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
+from coengage.publication import switch
 from coengage.publication.records import GraphSummary, ShardLoadState, Snapshot
 from coengage.publication.store import read_manifest
 from coengage.roles.server.versions.allocator import SharedFileAllocator
@@ -198,7 +199,7 @@ class HeldVersions:
 
     async def _hold_version(self, held: _HeldVersion) -> None:
         """Keep `held` loaded until cancelled."""
-        retry_delay, was_refused = MIN_RETRY_DELAY, False
+        retry_delay, was_refused, first_failure_time = MIN_RETRY_DELAY, False, 0.0
         while not held.load_state.malformed:
             try:
                 await run_isolated(self._run_attempt(held))
@@ -213,8 +214,12 @@ class HeldVersions:
                     self._host.record_refusal(held.version, held.graph.build_id)
                     self._release_deadline = read_clock() + _RELEASE_SECONDS
                 is_malformed = isinstance(error, MalformedGraphError)
+                if not held.load_state.error:
+                    first_failure_time = read_clock()
+                is_transient = read_clock() - first_failure_time < switch.REJECTION_TIMEOUT
+                shard = held.load_state.shard
                 self._set_load_state(
-                    held, ShardLoadState(held.load_state.shard, "loading", cause[:1000], is_malformed, unload_cost)
+                    held, ShardLoadState(shard, "loading", cause[:1000], is_malformed, unload_cost, is_transient)
                 )
             finally:
                 # The attempt's traceback is in a reference cycle, and keeps its image and live state mapped.
@@ -229,8 +234,10 @@ class HeldVersions:
     def _estimate_unload_cost(self, refused: _HeldVersion) -> int | None:
         """Return None after a first refusal, and while a third version holds memory."""
         current = self._get_current_version()
-        if current is None or current.graph == refused.graph or current.load_state.phase != "ready":
+        if current is None or current.load_state.phase != "ready":
             return None
+        if (current.graph, current.retraction_bound) == (refused.graph, refused.retraction_bound):
+            return None  # Only a retraction's replay is worth a replica.
         if not refused.lacks_memory or refused.manifest is None or len(self._held) > 2:
             return None
         return self._host.estimate_unload_cost(current.version, refused.manifest, refused.load_state.shard)

@@ -66,6 +66,7 @@ class LiveFeed:
         self._pending: deque[asyncio.Task[None]] = deque()
         self._prepare_lock, self._write_lock = asyncio.Lock(), asyncio.Lock()  # They are fair, which keeps the order.
         self._is_active = asyncio.Event()
+        self._sender_key: tuple[int, int] | None = None  # Set while subscribers are accepted.
         self._streams = self._create_streams()
         self._stream_tasks: list[asyncio.Task[None]] = []
         self._removal_task: asyncio.Task[None] | None = None
@@ -76,20 +77,26 @@ class LiveFeed:
 
     def pause(self) -> None:
         """Stop the streams, and block the next call of `apply_chunk` and the retries of the current one."""
-        if self._is_active.is_set():
-            self._is_active.clear()
+        if self._sender_key:
             self._sender.close()
             if self._resources.activities.senders.get(self._sender_key) is self._sender:
                 del self._resources.activities.senders[self._sender_key]
-            for task in self._stream_tasks:
-                task.cancel()
+            self._sender_key = None
+        self._is_active.clear()
+        for task in self._stream_tasks:
+            task.cancel()
+
+    def accept_subscribers(self, version: int) -> None:
+        """Until `pause`, let the peers of `version` connect and wait for the replay."""
+        if (key := (version, self._loaded.shard)) != self._sender_key:
+            self._sender_key, self._sender = key, ActivitySender(self._writer.activity_log, self._clock)
+            self._resources.activities.senders[key] = self._sender
 
     def resume(self, version: int) -> None:
         """Continue with the peers of `version`, which must have the same graph."""
-        self._version, self._sender_key = version, (version, self._loaded.shard)
+        self._version = version
         self._is_active.set()
-        self._sender = ActivitySender(self._writer.activity_log, self._clock)
-        self._resources.activities.senders[self._sender_key] = self._sender
+        self.accept_subscribers(version)
         self._start_streams()
 
     def has_late_stream(self, max_lag: float) -> bool:

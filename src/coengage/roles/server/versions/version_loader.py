@@ -95,6 +95,7 @@ class VersionLoader:
             if (full := self.versions.get(self.emptied_version)) and full.manifest.build_id == manifest.build_id:
                 self._feeds[image_path].account.keeps_events = False
         self._image_paths[version] = image_path
+        self._feeds[image_path].accept_subscribers(version)  # A peer that gets 404 does not wait for this shard.
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
         await self._request_processes.load_version(files)
 
