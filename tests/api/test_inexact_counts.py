@@ -149,3 +149,21 @@ def test_rounding_errors_of_alternating_events_and_deletions_cancel():
         recommender.delete_users([user_id])
     scores = get_scores(recommender)
     assert scores["trend"] == pytest.approx(scores["reference"], rel=0.005)
+
+
+BACKDATED_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="removal6-1: a takeover has no time")
+
+
+@pytest.mark.parametrize("age_ms", [0, pytest.param(600_000, marks=BACKDATED_MARK)])
+def test_deletion_subtracts_no_event_that_precedes_the_takeover_of_a_counter(monkeypatch, age_ms):
+    monkeypatch.setattr("coengage.retrieval.live.state.MAX_COUNTER_COUNT", 256)
+    recommender, deleted_ids, rival_ids = fit_events([]), list_ids("deleted", 10), list_ids("rival", 200)
+    recommender.send_events(create_events(deleted_ids, ["trend"], 600_000))
+    recommender.send_events(create_events(["other"], list_ids("other", 255), 86_400_000))
+    recommender.send_events(create_events(rival_ids, ["rival"], 500_000))  # Its key shares the counter of `trend`.
+    recommender.delete_users(rival_ids)
+    for item_id in "trend", "reference":
+        recommender.send_events(create_events(list_ids("remaining", 5), [item_id], age_ms))
+    recommender.delete_users(deleted_ids)
+    scores = get_scores(recommender)
+    assert scores.get("trend", 0) == pytest.approx(scores["reference"], rel=0.25)

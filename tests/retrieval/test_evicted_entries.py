@@ -20,7 +20,7 @@ def mark_failure(reason):
     ("deleted_id", "later_user_count"),
     [
         ("unrelated", 1000),
-        pytest.param(COLLIDING_ID, 1000, marks=mark_failure("owners-1: the ring has 30 bits of a user's hash")),
+        (COLLIDING_ID, 1000),
         pytest.param("unrelated", MAX_EVICTED_COUNT, marks=mark_failure("journal-32: the ring has a bounded length")),
     ],
 )

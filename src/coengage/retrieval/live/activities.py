@@ -9,6 +9,7 @@ from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32
 from coengage.retrieval.live.count_errors import CountErrors, get_dither_offset, record_errors, update_inexact_key
 from coengage.retrieval.live.counters import (
     count_engagement,
+    precedes_takeover,
     prefetch_counter,
     refill_leaders,
     remove_engagement,
@@ -114,9 +115,11 @@ def _apply_removal(live: LiveState, references: ItemReferences, activity: Activi
     time = time if is_live else activity.event_time
     is_estimated = activity.flags & ESTIMATED != 0
     levels = EQUAL_LEVELS * activity.count_level if is_live or is_estimated else activity.acknowledged_at
-    errors, error_level = references.count_errors, activity.acknowledged_at if is_estimated else 0
-    record_errors(errors, live.counters, key, time, activity.count_level if is_live else error_level, is_live, dither)
-    remove_engagement(live.counters, key, time, levels, user_count, is_live, dither)
+    level = activity.count_level if is_live else activity.acknowledged_at if is_estimated else 0
+    errors, key_count = references.count_errors, live.items.known_count + live.items.totals.new_count
+    if not (is_live and precedes_takeover(live.counters, key, key_count, time)):
+        record_errors(errors, live.counters, key, time, level, is_live, dither)
+        remove_engagement(live.counters, key, time, levels, user_count, is_live, dither)
     deleted_counts, shard_counts = references.deleted_counts, references.shard_counts
     if activity.flags & ONLY_OF_SHARD and shard_counts[key] != 0:
         shard_counts[key] -= 1
@@ -233,6 +236,6 @@ def apply_activities(
                 acknowledged_at = min(activity.acknowledged_at + clock_difference, now)
                 _apply_engagement(live, references, activity, key, time, acknowledged_at)
     if has_removals:
-        restore_evicted_entries(live.item_queues)
+        restore_evicted_entries(live.item_queues, references.removal_owners)
         replay_pool_history(live.pool, live.pool_history, live.item_queues, now)
         refill_leaders(live.counters, live.items.known_count + live.items.totals.new_count)

@@ -240,6 +240,13 @@ def get_version_log_counts(counters: Counters, counter: ItemCounter) -> Array[In
     return as_int32(counters.version_parts[counter.version_row :])[_FIRST_LOG_COUNT:]
 
 
+@compile_inline
+def precedes_takeover(counters: Counters, key: int, key_count: int, time: int) -> bool:
+    """Return whether a shared counter has no engagement as old as `time`, which can differ by 1 s between replicas."""
+    is_shared = (key & (len(counters.items) - 1)) + len(counters.items) < key_count
+    return is_shared and time + 1 < get_counter(counters, key).first_time
+
+
 @compile_helper
 def remove_engagement(
     counters: Counters, key: int, time: int, levels: int, user_count: int, is_live: bool, dither: int

@@ -137,11 +137,13 @@ def add_removed_owner(queues: ItemQueues, owner: int, pool_entry_count: int) -> 
 
 
 @compile_helper
-def restore_evicted_entries(queues: ItemQueues) -> None:
+def restore_evicted_entries(queues: ItemQueues, removal_owners: Array[UInt32]) -> None:
     """Give each emptied cell the entry that it would hold without the removed owners."""
     for number in range(queues.evicted_count - 1, max(queues.evicted_count - MAX_EVICTED_COUNT, 0) - 1, -1):
         entry = queues.evicted[number % MAX_EVICTED_COUNT]
-        if number < find_removed_owner(queues, (entry.stamp & _OWNER_BITS) << 1).evicted_count:
+        is_removed = number < find_removed_owner(queues, (entry.stamp & _OWNER_BITS) << 1).evicted_count
+        # Users can share an owner, so the entry stays unless one of the removed users had its item.
+        if is_removed and find_removed_owner(queues, removal_owners[entry.word & 0xFFFFFFFF]).pool_entry_count != 0:
             entry.word, entry.stamp = 0, 0
         elif queues.has_emptied_cell[entry.cell // QUEUE_LENGTH] and entry.stamp > queues.stamps[entry.cell]:
             _write_entry(queues, entry.cell, entry.word, entry.stamp)
