@@ -63,7 +63,7 @@ async def test_retraction_omits_the_events_that_are_saved_during_its_count(log, 
 
     monkeypatch.setattr(retraction_routes, "summarize_range", summarize_late)
     context = SimpleNamespace(config=log.config, etcd=log.etcd, files=log.files, log_writer=log.writer)
-    request = SimpleNamespace(received_at=read_clock(), concurrent_until=read_clock(), headers={})
+    request = SimpleNamespace(received_at=read_clock(), concurrent_until=read_clock(), headers={}, path="")
     result = await retraction_routes.retract_events(context, request, retraction_routes.RetractionRequest(1))
     (retraction,) = (await retraction_routes.list_retractions(context)).retractions
     assert result.event_count == 1 and offsets[0] <= retraction.events.last_offset < offsets[1]

@@ -108,7 +108,7 @@ async def test_retraction_covers_no_event_that_was_saved_just_after_its_arrival(
         if segment.acknowledged_at - segment.time_error_ms > arrival_ms + 50:
             break
     context = SimpleNamespace(config=log.config, etcd=log.etcd, files=log.files, log_writer=log.writer)
-    request = SimpleNamespace(received_at=received_at, concurrent_until=received_at + 60, headers={})
+    request = SimpleNamespace(received_at=received_at, concurrent_until=received_at + 60, headers={}, path="")
     await retraction_routes.retract_events(context, request, retraction_routes.RetractionRequest(1))
     (retraction,) = (await retraction_routes.list_retractions(context)).retractions
     assert earlier_offset <= retraction.events.last_offset < later_offset

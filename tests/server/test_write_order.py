@@ -129,6 +129,17 @@ def test_copies_of_a_rollback_return_one_version(proxy, client):
         client.send_events({"user_id": "second", "item_id": item_id})
         client.build()
     assert proxy.send_request(("POST", "/v1/rollback", b"", headers)) == replies[0]
+    assert proxy.send_request(("POST", "/v1/held-graph/discard", b"", headers))[0] == 409
+
+
+def test_write_id_of_another_path_is_refused(proxy):
+    headers = {"Coengage-Write-ID": generate_write_id(int(1000 * (time.time() + 600)))}
+    hide = "POST", "/v1/items/hide", b'{"item_ids": ["reused"]}', headers
+    reply = proxy.send_request(hide)
+    for path, body in ("/v1/items/unhide", hide[2]), ("/v1/users/delete", b'{"user_ids": ["a"]}'), ("/v1/builds", b""):
+        status, problem = proxy.send_request(("POST", path, body, headers))
+        assert status == 400 and b"/v1/items/hide" in problem
+    assert reply[0] == 200 and proxy.send_request(hide) == reply
 
 
 def test_call_time_in_seconds_is_refused(proxy):

@@ -1,5 +1,7 @@
 """Requests to the controller, which are ordered like the log's writes."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from coengage.core.clock import read_clock
@@ -25,7 +27,7 @@ async def save_command(
     write = KeyedWrite(origin, np.array(conflicting_keys, np.uint64))
     try:
         checks: list[CommitCheck] = [
-            WriteIdCheck(markers.etcd, [write_id], now),
+            WriteIdCheck(markers.etcd, [replace(origin, write_id=write_id)], now),
             ConflictCheck(markers, [write], np.array([own_key], np.uint64)),
         ]
         operations = [request, *collect_operations(checks, None)]

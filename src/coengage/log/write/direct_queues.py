@@ -55,7 +55,7 @@ class DirectQueue(CommitQueue):
         try:
             async with asyncio.timeout(self._get_deadline(batches) - read_clock()):
                 now = await self._markers.clock.read_agreed_time()
-                id_check = WriteIdCheck(self._markers.etcd, [batch.origin.write_id for batch in batches], now)
+                id_check = WriteIdCheck(self._markers.etcd, [batch.origin for batch in batches], now)
                 return await self._commit_batches(batches, [id_check])
         except TimeoutError:
             raise self._create_timeout_error() from None

@@ -14,6 +14,7 @@ class WriteOrigin:
     write_id: str = ""  # All copies of a request have the same. See write_ids.py.
     concurrency_seconds: float = CONCURRENCY_SECONDS  # It must not follow a write that may be this much later.
     call_time_ms: int = 0  # The cluster's time at the start of the client's call, if the client has sent it.
+    path: str = ""  # Of the request. One with another path is no copy.
 
     @property
     def min_received_at(self) -> float:

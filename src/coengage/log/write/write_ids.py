@@ -7,15 +7,15 @@ import re
 from collections.abc import Sequence
 
 from coengage.core.errors import InvalidInputError, UnavailableError
-from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put, Range
+from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.log.segment import Segment
 from coengage.log.write.commit_checks import CommitCheck
-from coengage.log.write.origin import SettledWritesError
+from coengage.log.write.origin import SettledWritesError, WriteOrigin
 from coengage.transport.cluster_clock import ClusterTime
 
 _IDS_PREFIX = "/log/write-ids-v1/"  # + write ID. The mod_revision of a saved write's key is its offset.
 _CONTEXT_SUFFIX, _RESULT_SUFFIX = "/context", "/result"  # They follow the key of a write ID, and so expire with it.
-_SAVED, _CANCELLED = b"saved", b"cancelled"
+_SAVED, _CANCELLED = b"saved", b"cancelled"  # The path of the request follows _SAVED.
 ID_PATTERN = re.compile(r"[0-9]{15}-[0-9a-f]{16}")
 _RETENTION_MS = 240_000  # After the deadline. It exceeds EPOCH_TIMEOUT, which ends a paused writer's commit.
 _MAX_TIMEOUT_MS = 3_600_000
@@ -40,9 +40,9 @@ def get_context_key(write_id: str) -> str:
     return _IDS_PREFIX + write_id + _CONTEXT_SUFFIX
 
 
-def get_result_key(write_id: str) -> str:
+def get_result_key(write_id: str, path: str) -> str:
     """Return the key of the response to a command that has succeeded."""
-    return _IDS_PREFIX + write_id + _RESULT_SUFFIX
+    return _IDS_PREFIX + write_id + _RESULT_SUFFIX + path
 
 
 async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str]) -> int:
@@ -51,10 +51,18 @@ async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str]) -> int:
     return (await etcd.txn([], operations, idempotent=True)).revision
 
 
+def _create_refusal(item: KeyValue) -> Exception:
+    if item.value == _CANCELLED:
+        return UnavailableError("the client cancelled the write")
+    path = item.value.removeprefix(_SAVED).decode()
+    return InvalidInputError(f"the write ID belongs to a request to {path=}: generate an ID for each write")
+
+
 class WriteIdCheck(CommitCheck):
-    def __init__(self, etcd: EtcdClient, write_ids: Sequence[str], now: ClusterTime) -> None:
-        """`write_ids` has one entry per write, which is empty or distinct. Raise SettledWritesError for late ones."""
-        self._etcd = etcd
+    def __init__(self, etcd: EtcdClient, origins: Sequence[WriteOrigin], now: ClusterTime) -> None:
+        """The write IDs of `origins` are empty or distinct. Raise SettledWritesError for late ones."""
+        self._etcd, write_ids = etcd, [origin.write_id for origin in origins]
+        self._values = [_SAVED + origin.path.encode() for origin in origins]
         self._keys = {index: _IDS_PREFIX + write_id for index, write_id in enumerate(write_ids) if write_id}
         self._expiry = create_id_expiry(now.expiry_ms)
         timeouts_ms = {index: _get_deadline_ms(write_ids[index]) - now.earliest_ms for index in self._keys}
@@ -78,14 +86,15 @@ class WriteIdCheck(CommitCheck):
         }
         if refusals:
             raise SettledWritesError(refusals)
-        return [*(Put(key, _SAVED) for key in self._keys.values()), self._expiry] if self._keys else []
+        puts = [Put(key, self._values[index]) for index, key in self._keys.items()]
+        return [*puts, self._expiry] if puts else []
 
     async def refresh_conditions(self) -> bool:
         if not self._keys:
             return False
         result = await self._etcd.txn([], [Range(key) for key in self._keys.values()])
         outcomes: dict[int, int | Exception] = {
-            index: item.mod_revision if item.value == _SAVED else UnavailableError("the client cancelled the write")
+            index: item.mod_revision if item.value == self._values[index] else _create_refusal(item)
             for index, read in zip(self._keys, result.ranges, strict=True)
             for item in read.items
         }

@@ -31,7 +31,7 @@ def get_origin(request: HttpRequest) -> WriteOrigin:
             f"{CALL_TIME_HEADER} must be in Unix milliseconds, got {call_time.decode('latin-1')!r:.100}"
         )
     write_id = write_id and validate_write_id(write_id)
-    return WriteOrigin(request.received_at, write_id, concurrency_seconds, int(call_time))
+    return WriteOrigin(request.received_at, write_id, concurrency_seconds, int(call_time), request.path)
 
 
 async def get_time(context: ServerContext) -> CurrentTime:

@@ -101,12 +101,12 @@ async def _run_command(
         raise
     except CoengageError as error:
         with contextlib.suppress(UnavailableError):  # A 503 would invite a second rollback.
-            if write_id and (saved_result := await context.etcd.get(get_result_key(write_id))):
+            if write_id and (saved_result := await context.etcd.get(get_result_key(write_id, request.path))):
                 return decode_record(saved_result.value, PublishedVersion)
         raise HttpError(409, str(error)) from error
     result = PublishedVersion(record.version, record.graph.log_offset, record.graph.event_count)
     if write_id:
-        key = get_result_key(write_id)
+        key = get_result_key(write_id, request.path)
         with contextlib.suppress(UnavailableError):
             response = await context.etcd.txn(
                 [Compare(key, "version", "==", 0)], [Put(key, encode_record(result))], [Range(key)], idempotent=True
