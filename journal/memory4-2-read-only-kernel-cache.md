@@ -5,8 +5,13 @@ Found by an independent model-run test of the servers' memory (memory4-2).
 **Symptom.** With an empty, unwritable cache, a server with one request process had 1,361 MiB of private memory. With a complete, read-only one, it had 342 MiB. Both answered.
 
 **Cause.** The compiler's subprocess passes its kernels through the cache. Without one, each process compiles them, and keeps the compiler's memory.
+A kernel also counted as cached if only another CPU's was, as in the container image on a CPU without AVX2.
 
-**Open.** No fix was tried. It needs a second, private cache directory that is chosen before the kernels are imported. A fixed name in `/tmp` would let another user supply machine code.
-A writable `NUMBA_CACHE_DIR` avoids the bug.
+**Fix.** The check reads the cache's index for this CPU. If a serving kernel is missing and can't be stored, a server uses `kernels/` in its data directory as its cache.
 
-**Test.** `test_compiler_also_runs_with_an_unwritable_cache` is an expected failure. It checks the cause, because measuring the memory takes minutes.
+**Rejected.** A fixed name in `/tmp` would let another user supply machine code.
+
+**Cost.** Such a server compiles all serving kernels once per data directory and release, and keeps those of earlier releases there.
+
+**Test.** The tests of an unwritable cache and of another CPU in tests/server/test_kernel_compiler.py. The first replaces an expected failure, which expected the
+same result from an import alone.

@@ -18,7 +18,9 @@ the graph that ends the flag.
 **Cost.** The shard has one replica less during both loads, about 25 s in the run, and during each attempt at a graph that turns out not to fit alone. Killing the other replica
 at that time gave 503 until the next version was published. A small build took 18 s. The records in etcd have two more optional fields, in the same format version.
 
-**What remains.** A shard with one replica still refuses such graphs, because it would have to stop serving.
+**What remains.** A shard with one replica still refuses such graphs, because it would have to stop serving. For the same reason, it can refuse a
+[retraction's replay](memory6-2-retraction-replay-refused.md). A lower floor for the replication budget doesn't cure that: with the run's sizes, the planned lists and IDs take
+114 MiB, and 70 MiB with a budget of 0, beside a live state of 162 MiB. It would also end replication where many nodes share a small machine, so we kept the floor.
 
 **Failed attempt.** The first form kept the selection after the switch, so the server unloaded the new version too.
 
