@@ -34,3 +34,7 @@ client with a wrong year fills the graph for good. Rereading the log for each su
 a reread in every build. Both are worse than this bug, and neither was built.
 
 **Also rejected.** A fixed-size filter of evicted events is bounded, but a false match drops a new event, against 1.
+
+**The same holds for a user's newest 1,000** ([graphs2-2](graphs2-2-future-events-evict-newest.md)). After 1,000 protected events, let 1,000
+future-dated rows arrive. If they are new, they must stay. If they are copies of evicted events, the former must stay. Without a bit per
+evicted event, both groups must be kept, and each further group adds 1,000, against 3. So ranking by the earliest copy would only help until it is evicted.

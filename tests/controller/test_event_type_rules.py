@@ -55,8 +55,8 @@ async def test_upgrade_does_not_hold_a_graph_without_the_items_of_unused_types(
     assert bool(await decide_hold(served, graph)) == is_held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="core3-2: release 0.5.0 counted users of unused types")
-async def test_first_graph_after_an_upgrade_is_held_if_it_loses_most_users():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="core3-2: only aggregates allow a recount of the users")
+async def test_first_graph_after_an_upgrade_without_aggregates_is_held_if_it_loses_most_users():
     graph = create_summary(click=60_000, impression=60_000)
     assert await decide_hold(replace(graph, event_weights={}), replace(graph, user_count=100))
 

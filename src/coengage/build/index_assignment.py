@@ -110,3 +110,12 @@ def assign_bounded_indexes(
                 f"the last day's {user_count=} and {item_count=} must be at most {MAX_USER_COUNT} and {MAX_ITEM_COUNT}"
             )
         event_budget = max(int(events.event_count * min(1 / excess, _MAX_OVERFLOW_STEP)), 1)
+
+
+def count_nodes(
+    executor: Executor, aggregates: StoredAggregates, config: Config, event_budget: int | None
+) -> tuple[int, int]:
+    """Return the `user_count` and `item_count` that a graph of `aggregates` has."""
+    indexed, _ = assign_bounded_indexes(executor, aggregates, config, event_budget, 1.0)
+    executor.store.delete_files(list(_list_files(indexed).values()))
+    return indexed.plan.get_node_count(NodeType.USER), indexed.plan.get_node_count(NodeType.ITEM)

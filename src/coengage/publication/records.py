@@ -187,6 +187,7 @@ class BuildInputs:
     budget_scale: float
     version_memory: int | None
     attribute_count: int
+    served_node_counts: tuple[int, int] | None = None  # Users and items with a used event, if the summary lacks that.
 
 
 @dataclass(frozen=True)

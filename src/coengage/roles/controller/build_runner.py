@@ -15,6 +15,7 @@ from coengage.build.executor import Executor, Result
 from coengage.build.executors.attempt_cache import compute_digest
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
 from coengage.build.executors.dask_scheduler import BuildScheduler, CachedAttempts
+from coengage.build.index_assignment import count_nodes
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.tuning.planning import HoldoutCache
 from coengage.config import Config
@@ -298,6 +299,7 @@ class BuildRunner:
                 members, self._config.serving.shards, self.status.default_event_budget
             )
             previous = await self._locate_aggregates(graphs[-1].build_id, reason) if graphs else None
+            served_node_counts = await self._recount_served_nodes(aggregates_id, previous)
             graph_budget = choose_graph_budget(cut, graphs[-1] if graphs else None, previous)
             event_budget = self._config.build.event_budget or min(default_budget, graph_budget)
             reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(
@@ -343,6 +345,7 @@ class BuildRunner:
             budget_scale=budget.scale,
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
             attribute_count=await count_names(self._etcd),
+            served_node_counts=served_node_counts,
         )
         manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, {})
         graph = await self._publish_or_hold(inputs, manifest, members.live, cut_clock_time)
@@ -372,7 +375,8 @@ class BuildRunner:
         graph = GraphSummary(**{field.name: getattr(manifest, field.name) for field in fields(GraphSummary)})
         is_requested = self.status.is_request_pending(inputs.request_id)
         build_seconds = read_clock() - cut_clock_time
-        if not is_requested and (hold := await self._gate.decide_hold(graph, self.status, build_seconds)):
+        node_counts = inputs.served_node_counts
+        if not is_requested and (hold := await self._gate.decide_hold(graph, self.status, build_seconds, node_counts)):
             await self._leadership.write([Delete(BUILD_INPUTS_PREFIX, prefix=True)])  # This build has ended.
             logger.warning("graph held back", build_id=graph.build_id, deviations=hold.deviations)
             self._switch_driver.hold = hold
@@ -411,6 +415,16 @@ class BuildRunner:
         has_failed = reason == LOST_FILES_REASON or self.status.failure_count > 0
         client, workers = self._scheduler.exchange.client, self._scheduler.get_free_threads()
         return await locate_parts(stored, client, workers, verify=has_failed)
+
+    async def _recount_served_nodes(self, directory: str, stored: StoredAggregates | None) -> tuple[int, int] | None:
+        """Give the quality gate a baseline after an upgrade: release 0.5.0 also counted the nodes of unused types."""
+        if not stored or stored.unread_offset or not (config := await self._gate.read_recount_config()):
+            return None
+        event_budget = self._switch_driver.get_published_graphs()[-1].event_budget
+        count = partial(count_nodes, aggregates=stored, config=config, event_budget=event_budget)
+        node_counts = await self._run_stages(directory, count, stored)
+        self._reset_progress()
+        return node_counts
 
     async def _update_aggregates(
         self, directory: str, update: Callable[..., StoredAggregates], previous: StoredAggregates | None

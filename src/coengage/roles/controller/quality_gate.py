@@ -113,25 +113,50 @@ class QualityGate:
     def __init__(self, config: Config, etcd: EtcdClient, files: FileClient, switch_driver: SwitchDriver) -> None:
         self._config, self._etcd, self._files, self._switch_driver = config, etcd, files, switch_driver
 
-    async def decide_hold(self, graph: GraphSummary, status: BuildStatus, build_seconds: float = 0.0) -> Hold | None:
+    async def read_recount_config(self) -> Config | None:
+        """Return the settings with the served graph's weights, if its node counts include those of unused types."""
+        current = self._switch_driver.publication.current
+        if not self._config.build.quality_gate or not current or self._switch_driver.is_rolled_back:
+            return None
+        if (served := current.graph).event_weights or served.event_count < MIN_SERVED_EVENTS:
+            return None
+        weights = await self._read_legacy_weights(served)
+        events = self._config.events.model_copy(update={"weights": weights})
+        return self._config.model_copy(update={"events": events}) if _count_unused_events(served, weights) else None
+
+    async def _read_legacy_weights(self, graph: GraphSummary) -> dict[str, float]:
+        return (await read_manifest(self._etcd, graph.build_id, with_export_files=False)).event_weights
+
+    async def decide_hold(
+        self,
+        graph: GraphSummary,
+        status: BuildStatus,
+        build_seconds: float = 0.0,
+        served_node_counts: tuple[int, int] | None = None,
+    ) -> Hold | None:
         """Return the hold of a `graph` that no operator has requested, or None if it is to be published."""
         loop = self._switch_driver
         if not self._config.build.quality_gate or not loop.publication.current or loop.switch.is_shard_lost:
             return None
         max_age = get_max_published_age(self._config, build_seconds)
         remaining_seconds = max_age - (loop.get_newest_age() or 0)
-        deviations = await self._compare_graphs(loop.publication.current.graph, graph, status)
+        deviations = await self._compare_graphs(loop.publication.current.graph, graph, status, served_node_counts)
         applies_retraction = loop.has_new_retraction and loop.switch.retraction_offset <= graph.log_offset
         if not deviations or remaining_seconds <= 0 or applies_retraction or await self._has_large_import(graph):
             return None
         return Hold(graph, deviations, max_age, time.time() + remaining_seconds)
 
-    async def _compare_graphs(self, served: GraphSummary, graph: GraphSummary, status: BuildStatus) -> list[str]:
+    async def _compare_graphs(
+        self, served: GraphSummary, graph: GraphSummary, status: BuildStatus, served_node_counts: tuple[int, int] | None
+    ) -> list[str]:
         """Return the deviations of `graph`. Each graph counts the events that its own weights use."""
         weights, min_sizes = served.event_weights, {}
         if not weights:
-            weights = (await read_manifest(self._etcd, served.build_id, with_export_files=False)).event_weights
-            min_sizes = _compute_min_legacy_sizes(served, weights)
+            weights = await self._read_legacy_weights(served)
+            if served_node_counts:
+                served = replace(served, user_count=served_node_counts[0], item_count=served_node_counts[1])
+            else:
+                min_sizes = _compute_min_legacy_sizes(served, weights)
         served, graph = _exclude_unused_events(served, weights), _exclude_unused_events(graph, graph.event_weights)
         return list_deviations(served, graph, status.recent_graphs, min_sizes)
 
