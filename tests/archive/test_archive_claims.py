@@ -1,10 +1,12 @@
 """A copy of the storage disks on other machines has the original's paths, so only the archive's claim shows it."""
 
+from unittest.mock import AsyncMock
+
 import pytest
 
 from coengage.cli.node_files import override_config
 from coengage.core.directory_owner import CLAIM_FILE_NAME
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.etcd.client import Delete, Put
 from coengage.log.archive import claim
 from coengage.log.archive.archiver import Archiver
@@ -13,6 +15,7 @@ from coengage.log.archive.store import Archive
 from coengage.log.catalog import read_catalog
 from coengage.log.losses import encode_recovery
 from tests.support.archived_log import ALL_OFFSETS
+from tests.support.backups import back_up, read_backup_events
 from tests.support.waiting import wait_until_async
 
 CLAIMS_PREFIX = "/log/archive-claims/"
@@ -27,9 +30,11 @@ def create_leader(log):
     return run_pass
 
 
-async def prepare_copy(log):
+async def prepare_copy(log, backup_directory=None):
     """Leave etcd as in a snapshot from before the original's last pass. Return the claim of its next pass."""
     await log.add_bundle(10, user_id="user")
+    if backup_directory:
+        await back_up(log, backup_directory)
     await (run_pass := create_leader(log))()
     snapshot = await log.etcd.range(CLAIMS_PREFIX, prefix=True)
     contents = []
@@ -98,6 +103,31 @@ async def test_copy_with_its_own_archive_forgets_that_of_a_running_original(log,
     await leader._clean_old_locations()
     assert not (await read_archive_state(log.etcd)).old_locations
     assert await log.list_archived_names() == expected_names
+
+
+async def test_copy_with_its_own_archive_keeps_the_checkpoint_of_a_stopped_original(log, tmp_path, monkeypatch):
+    assert await log.maintain_archive() is None
+    await log.archive.write_file("checkpoint-1/part", b"aggregates")
+    config = override_config(log.config, log={"archive": str(tmp_path)})
+    with monkeypatch.context() as patch:
+        patch.setattr(claim, "read_original_directories", AsyncMock(return_value=("/original",)))
+        error = await log.maintain_archive(config=config)
+    assert await log.list_archived_names() == {"checkpoint-1/part"}
+    assert "unless another cluster uses it" in error
+    assert await log.maintain_archive(config=config) is None
+    assert not await log.list_archived_names()
+
+
+async def test_copy_with_a_foreign_claim_needs_its_own_backup_destination(log, tmp_path):
+    await prepare_copy(log, tmp_path / "shared")
+    with pytest.raises(InvalidInputError, match="choose a new destination"):
+        await back_up(log, tmp_path / "shared")
+    assert len(read_backup_events(tmp_path / "shared")) == 10
+    for _ in range(2):
+        await back_up(log, tmp_path / "own")
+    await log.archive.delete_file("owner.json")
+    await back_up(log, tmp_path / "shared")
+    assert not read_backup_events(tmp_path / "shared")
 
 
 async def test_damaged_claim_is_replaced(log):

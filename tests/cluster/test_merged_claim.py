@@ -1,16 +1,20 @@
-"""A storage node uses log.merged_directory only if its cluster knows the last use of that directory."""
+"""A node uses log.merged_directory or a linked `files` only if its cluster knows the last use of that directory."""
 
+import contextlib
 import json
 import shutil
 import tempfile
 
 import pytest
 
-from coengage.cli.merged_claim import check_merged_claim
+from coengage.cli.directory_claim import check_directory_claim
+from coengage.cli.local_cluster.process import NodeProcess
+from coengage.cli.node_files import override_config
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.cluster_record import ForeignClusterError
 from coengage.log.losses import encode_recovery
 from tests.support.cluster_storage import StorageCluster, restore_old_disk, save_disk
+from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until
 
 
@@ -67,7 +71,7 @@ async def test_snapshot_of_a_running_node_is_refused_until_a_recovery(tmp_path, 
             while await etcd.put("/key", b"", timeout=60) < json.loads(content.splitlines()[1])["revision"]:
                 pass
             with pytest.raises(ForeignClusterError, match="another copy"):
-                await check_merged_claim(etcd, tmp_path / "unmounted", 0)
+                await check_directory_claim(etcd, tmp_path / "unmounted", "0")
             await etcd.txn([], [await encode_recovery(etcd)])
     (tmp_path / "unmounted").rename(path.parent)
     for _ in range(2):  # The second start follows a crash before the claim was replaced.
@@ -84,3 +88,46 @@ def test_node_with_an_old_disk_keeps_its_merged_directory(tmp_path, config):
         cluster.start_node(0)
         cluster.wait_until_ready()
         assert wait_for_claim(tmp_path, content).read_bytes() != content
+
+
+def test_copy_of_a_copy_does_not_start_with_the_merged_directory_of_the_first(tmp_path, config):
+    run_node(tmp_path / "original", config)
+    shutil.copytree(tmp_path / "original", tmp_path / "first")
+    with StorageCluster(tmp_path / "first", 1, config | {"log": {"merged_directory": str(tmp_path / "own")}}):
+        wait_until((tmp_path / "own/storage-0/claim").exists, "the claim", 60)
+    shutil.copytree(tmp_path / "first", tmp_path / "second")
+    with pytest.raises(AssertionError, match="was copied from"), StorageCluster(tmp_path / "second", 1, config):
+        pass
+
+
+@pytest.mark.parametrize("role", ["storage", "worker"])
+def test_copy_does_not_start_with_the_linked_files_of_its_original(tmp_path, config, role):
+    def run_linked_node(directory):
+        """Return the end of the log if a node exits, or None once it has replaced the claim."""
+        old_content = claim_path.read_bytes() if claim_path.exists() else b""
+        with contextlib.ExitStack() as stack:
+            try:
+                cluster = stack.enter_context(StorageCluster(directory, 1, {"cluster": config["cluster"]}))
+            except AssertionError as error:
+                return str(error)
+            node = cluster.nodes[0]
+            if role == "worker":
+                port = stack.enter_context(reserve_ports())
+                values = {"name": "worker-0", "port": port, "data_directory": directory / "worker-0"}
+                (node := NodeProcess(role, override_config(cluster.config, node=values), directory)).start()
+                stack.callback(node.kill)
+            wait_until(
+                lambda: node.process.poll() or (claim_path.exists() and claim_path.read_bytes() != old_content),
+                "an exit or a new claim",
+                120,
+            )
+            return node.log_path.read_text()[-1000:] if node.process.poll() else None
+
+    (claim_path := tmp_path / "volume/claim").parent.mkdir()
+    (link := tmp_path / f"original/{role}-0/files").parent.mkdir(parents=True)
+    link.symlink_to(claim_path.parent)
+    assert run_linked_node(tmp_path / "original") is None
+    shutil.copytree(tmp_path / "original", tmp_path / "copy", symlinks=True)
+    assert "was copied from" in run_linked_node(tmp_path / "copy")
+    assert run_linked_node((tmp_path / "original").rename(tmp_path / "moved")) is None
+    assert "another copy" in run_linked_node(tmp_path / "copy")

@@ -10,11 +10,12 @@ from typing import Any, NoReturn, TypeAlias
 import msgspec
 import structlog
 
-from coengage.cli.directory_history import track_original_directory
-from coengage.cli.merged_claim import check_merged_claim, renew_merged_claim
+from coengage.cli.directory_claim import check_directory_claim, renew_directory_claim
+from coengage.cli.directory_history import list_original_directories, track_original_directory
 from coengage.cli.node_directories import (
     check_merged_location,
-    check_unshared_segments,
+    check_unshared_files,
+    get_external_directories,
     get_merged_directory,
     list_stored_names,
     list_stray_paths,
@@ -72,6 +73,9 @@ async def run_member(config: Config, role: Role, run_node: RunNode) -> None:
     """Run the node at once. Its etcd requests and its peers' file changes wait until its directories are claimed."""
     if role == "storage":
         await _run_storage_member(config, run_node)
+    if get_external_directories(config, None):
+        owner = read_owner(config.node.data_directory)
+        _check_original_directories(config, owner.identity if owner else UNKNOWN_IDENTITY, None)
     process_membership.is_joining = True
     async with asyncio.TaskGroup() as tasks:
         claim = tasks.create_task(_claim_recomputable_data(config, role))
@@ -93,13 +97,15 @@ async def _claim_recomputable_data(config: Config, role: Role) -> None:
             own_suffix = get_build_suffix(record.identity.cluster_id)
             unknown_names = {f"{build_id}/" for build_id in build_ids if not build_id.endswith(own_suffix)}
             is_foreign = not await _matches_cluster(etcd, MANIFESTS_PREFIX, unknown_names)
+        if not is_foreign:
+            await _check_claims(config, etcd, None)
     if (directory / "etcd").exists():
         raise ForeignClusterError(f"node.data_directory={directory} belongs to a storage node")
     if is_foreign:
         quarantine_data(directory)
     with contextlib.suppress(OSError):  # A full disk must not stop the node.
         exclude_earlier_releases(directory)
-    await _hold_directories({directory: DirectoryOwner(record.identity)})
+    await _hold_directories(config, {directory: DirectoryOwner(record.identity)}, None)
 
 
 async def _run_storage_member(config: Config, run_node: RunNode) -> NoReturn:
@@ -128,9 +134,7 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
                 owner=owner.storage_nodes[owner.storage_index or 0],
             )
             await _watch_peers(config, lambda _: True)
-    process_membership.original_directory = track_original_directory(directory, process_membership.identity, own_index)
-    if process_membership.original_directory:
-        check_unshared_segments(config, Path(process_membership.original_directory))
+    process_membership.original_directory = _check_original_directories(config, process_membership.identity, own_index)
     check_merged_location(config, owner)
     async with create_task_group() as tasks:
         tasks.create_task(run_node(config))
@@ -138,9 +142,20 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
         watcher = tasks.create_task(_watch_peers(config, process_membership.identity.conflicts_with))
         owners = await _check_storage_data(config, owner, own_index)
         watcher.cancel()
-        if merged_directory := get_merged_directory(config):
-            tasks.create_task(renew_merged_claim(config, merged_directory, own_index))
-        await _hold_directories(owners)
+        await _hold_directories(config, owners, own_index)
+
+
+def _check_original_directories(config: Config, identity: ClusterIdentity, storage_index: int | None) -> str:
+    """Return the last directory from which this node was copied, or "". Raise an error if it shares files with any."""
+    last_path = track_original_directory(config.node.data_directory, identity, storage_index)
+    for path in list_original_directories(config.node.data_directory, identity, storage_index):
+        check_unshared_files(config, Path(path))
+    return last_path
+
+
+async def _check_claims(config: Config, etcd: EtcdClient, storage_index: int | None) -> None:
+    for name, directory in get_external_directories(config, storage_index).items():
+        await check_directory_claim(etcd, directory, name)
 
 
 async def _watch_original_directory(directory: Path, own_index: int) -> NoReturn:
@@ -176,9 +191,9 @@ async def _check_storage_data(
                 read_owner(merged_directory), merged_directory, f"{SEGMENTS_PREFIX}{MERGED_DIRECTORY}/"
             ):
                 raise _create_refusal("log.merged_directory", merged_directory, record)
-            await check_merged_claim(etcd, merged_directory, own_index)
             owners[merged_directory] = new_owner
             new_owner = msgspec.structs.replace(new_owner, merged_directory=str(merged_directory))
+        await _check_claims(config, etcd, own_index)
     return owners | {directory: new_owner}
 
 
@@ -189,15 +204,18 @@ def _create_refusal(setting: str, directory: Path, record: ClusterRecord) -> For
     )
 
 
-async def _hold_directories(owners: dict[Path, DirectoryOwner]) -> NoReturn:
+async def _hold_directories(config: Config, owners: dict[Path, DirectoryOwner], storage_index: int | None) -> NoReturn:
     """Write the owner files, which completes the join. Then rewrite any that is lost or damaged."""
     for directory, owner in owners.items():
         await asyncio.to_thread(write_owner, directory, owner)
     process_membership.identity, process_membership.is_joining = owner.identity, False
-    while True:
-        process_membership.stray_paths = await asyncio.to_thread(list_stray_paths, owners)
-        await asyncio.sleep(_OWNER_CHECK_INTERVAL)
-        await asyncio.to_thread(restore_owner_files, owners)
+    async with create_task_group() as tasks:
+        for name, directory in get_external_directories(config, storage_index).items():
+            tasks.create_task(renew_directory_claim(config, directory, name))
+        while True:
+            process_membership.stray_paths = await asyncio.to_thread(list_stray_paths, owners)
+            await asyncio.sleep(_OWNER_CHECK_INTERVAL)
+            await asyncio.to_thread(restore_owner_files, owners)
 
 
 async def _wait_for_record(etcd: EtcdClient, config: Config, proposed_origin: str | None = None) -> ClusterRecord:

@@ -40,6 +40,16 @@ def get_merged_directory(config: Config) -> Path | None:
     return parent.absolute() / config.node.name if parent else None
 
 
+def get_external_directories(config: Config, storage_index: int | None) -> dict[str, Path]:
+    """Return those that a copy of node.data_directory would share, by a name that is unique in the cluster."""
+    directories = {}
+    if storage_index is not None and (merged_directory := get_merged_directory(config)):
+        directories[str(storage_index)] = merged_directory
+    if (link := config.node.data_directory / "files").is_symlink():
+        directories[f"files-{config.node.name if storage_index is None else storage_index}"] = link
+    return directories
+
+
 def list_stored_names(directory: Path) -> set[str]:
     paths = (path for path in directory.rglob("*") if path.is_file() and path.suffix != TEMPORARY_SUFFIX)
     return {str(path.relative_to(directory)) for path in paths}.difference(OWNERSHIP_FILE_NAMES)
@@ -82,8 +92,14 @@ def _is_separate(old_directory: Path, directory: Path) -> bool:
         return Path(error.filename or "").parent == old_directory.absolute()
 
 
-def check_unshared_segments(config: Config, original_directory: Path) -> None:
-    """Raise InvalidInputError if a copied node has its original's merged directory, whose segments it would delete."""
+def check_unshared_files(config: Config, original_directory: Path) -> None:
+    """Raise InvalidInputError if a copied node has a directory of its original, whose files it would delete."""
+    with contextlib.suppress(OSError):
+        if (link := config.node.data_directory / "files").samefile(original_directory / "files"):
+            raise InvalidInputError(
+                f"this node was copied from {original_directory}, which also uses {link.resolve()}: replace the link "
+                f"{link} by a copy of its target. If the node has moved, rename or delete {original_directory}"
+            )
     with contextlib.suppress(OSError, CorruptFileError):
         directory, owner = get_merged_directory(config), read_owner(original_directory)
         if directory and owner and owner.merged_directory and _share_files(directory, Path(owner.merged_directory)):

@@ -38,7 +38,7 @@ class NodeProcess:
         self.log_path = directory / "logs" / f"{config.node.name}.log"
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
         self._config_path = directory / "config" / f"{config.node.name}.toml"
-        if role == "storage":
+        if role == "storage" or (config.node.data_directory / "files").is_symlink():
             import_history(config.node.data_directory, self._config_path)
         self.config = regenerate_config(self._config_path, config)
         self._source_config, self._is_file_outdated = config, False  # As of the last valid reload.

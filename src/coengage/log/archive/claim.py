@@ -51,7 +51,7 @@ class ArchiveClaim:
     async def check_claim(self) -> None:
         """Raise UnavailableError if another cluster may need the archive's files."""
         directories, claim = await self._read_original_directories(), await _read_claim(self._archive)
-        if directories and set(directories).isdisjoint(claim.original_directories if claim else ()):
+        if _is_of_original(claim, directories):
             raise UnavailableError(
                 f"this cluster doesn't change log.archive while {directories[0]}, from which it was copied, exists. "
                 + _REMEDY
@@ -107,6 +107,15 @@ async def read_foreign_claim(archive: Archive, etcd: EtcdClient) -> tuple[str, i
     """Return the key and version of a claim that is ahead of `etcd`."""
     claim = await _read_claim(archive)
     return (claim.key, claim.version) if claim and await _is_foreign(claim, etcd) else None
+
+
+async def is_archive_of_original(config: Config, archive: Archive, etcd: EtcdClient) -> bool:
+    """Return whether this cluster is a copy that has not been given `archive`."""
+    return _is_of_original(await _read_claim(archive), await read_original_directories(config, etcd))
+
+
+def _is_of_original(claim: _Claim | None, directories: tuple[str, ...]) -> bool:
+    return bool(directories) and set(directories).isdisjoint(claim.original_directories if claim else ())
 
 
 async def _is_foreign(claim: _Claim, etcd: EtcdClient) -> bool:

@@ -9,7 +9,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX
 from coengage.etcd.client import EtcdClient
 from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
-from coengage.log.archive.claim import read_foreign_claim
+from coengage.log.archive.claim import is_archive_of_original, read_foreign_claim
 from coengage.log.archive.state import ArchiveState
 from coengage.log.archive.store import Archive
 from coengage.log.segment import BUNDLE_PREFIX
@@ -78,6 +78,8 @@ async def _has_old_bundles(
     await old_archive.check_owner(await etcd.read_cluster_id())
     if claim := await read_foreign_claim(old_archive, etcd):  # Only a renewal proves that another cluster uses it.
         return first_claims.setdefault(location, claim) == claim
+    if await is_archive_of_original(config, old_archive, etcd):
+        return True
     for name in names:
         if name.startswith(CHECKPOINT_PREFIX):
             await old_archive.delete_directory(name)

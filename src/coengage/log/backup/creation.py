@@ -13,6 +13,7 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import map_concurrently
 from coengage.etcd.client import EtcdClient, Put, Range
 from coengage.log.archive.bundle import expand_bundles
+from coengage.log.archive.claim import read_foreign_claim
 from coengage.log.archive.store import Archive
 from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_segments
 from coengage.log.backup.continuity import has_backup_writes
@@ -43,6 +44,7 @@ from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient, MissingFileError
 
 _CONCURRENT_COPIES = 4
+_ARCHIVE_OWNER = "the cluster that last used log.archive"  # An original whose directories are unknown.
 _COUNTERS_PREFIX = "/log/backups/"  # + the generation that created the key, with an empty value.
 
 
@@ -56,7 +58,7 @@ async def back_up_log(
         loss_offsets = await read_loss_offsets(etcd)
         _check_no_lost_writes(previous := _read_own_manifest(location, cluster_id), loss_offsets)
         await check_no_restore(etcd)
-        original_directories = await read_original_directories(config, etcd)
+        original_directories = await read_original_directories(config, etcd) or await _find_archive_owner(config, etcd)
         _check_same_copy(previous, original_directories)
         if await _predates_backup(etcd, previous) or not await has_backup_writes(
             config, etcd, files, location, previous
@@ -116,8 +118,21 @@ def _check_no_lost_writes(previous: BackupManifest, loss_offsets: dict[str, int]
         )
 
 
+async def _find_archive_owner(config: Config, etcd: EtcdClient) -> tuple[str, ...]:
+    """The archive's claim also shows a copy on other machines."""
+    with contextlib.suppress(UnavailableError):  # The backup then fails too, if the archive has any events.
+        if await (archive := Archive(config)).has_owner(await etcd.read_cluster_id()):
+            return (_ARCHIVE_OWNER,) if await read_foreign_claim(archive, etcd) else ()
+    return ()
+
+
 def _check_same_copy(previous: BackupManifest, original_directories: tuple[str, ...]) -> None:
     if previous.files and original_directories and set(original_directories).isdisjoint(previous.original_directories):
+        if original_directories == (_ARCHIVE_OWNER,):
+            raise InvalidInputError(
+                "another copy or a later state of the storage disks has used log.archive, and the destination may hold "
+                "its backup: choose a new destination, or first resolve the archive's error in the status"
+            )
         raise InvalidInputError(
             f"this cluster was copied from {original_directories[0]}, whose backup the destination may hold: "
             "choose a new destination. If the cluster has moved, delete its old directories instead"

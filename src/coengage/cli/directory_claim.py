@@ -1,6 +1,6 @@
-"""Keeps a copy of a cluster out of the original's log.merged_directory, whose later segments are garbage to it.
+"""Keeps a copy of a cluster out of the original's log.merged_directory or linked `files`, which it would clean.
 
-A storage node writes a new etcd key at each start, and then records that key and etcd's revision in the directory.
+A node writes a new etcd key at each start, and then records that key and etcd's revision in the directory.
 So a claim that is ahead of etcd comes from another copy of the storage disks, or from a later state of them.
 """
 
@@ -17,43 +17,43 @@ from coengage.core.claims import decode_claim, encode_claim
 from coengage.core.directory_owner import CLAIM_FILE_NAME
 from coengage.core.errors import UnavailableError
 from coengage.core.files import write_atomically
-from coengage.core.identity import process_membership
 from coengage.etcd.client import EtcdClient, Range
 from coengage.etcd.cluster_record import ForeignClusterError
 from coengage.log.losses import RECOVERIES_PREFIX
 
-# + the storage index + a random ID per start. The value is the file that the start replaces, or _REJECTED.
+# + the directory's name in the cluster + a random ID per start.
+# The value is the file that the start replaces, or _REJECTED.
 _CLAIMS_PREFIX = "/cluster/merged-claims/"
 _REJECTED = b"rejected"
 _RENEWAL_INTERVAL = 5.0
 _RETRY_INTERVAL = 0.05
 
 
-class _MergedClaim(msgspec.Struct, frozen=True):
+class _DirectoryClaim(msgspec.Struct, frozen=True):
     key: str
     revision: int
     format_version: Literal[1] = 1
 
 
-async def check_merged_claim(etcd: EtcdClient, directory: Path, storage_index: int) -> None:
+async def check_directory_claim(etcd: EtcdClient, directory: Path, name: str) -> None:
     """Raise ForeignClusterError if the claim of `directory` is ahead of `etcd`, unless a recovery explains that."""
     content = _read_content(directory)
-    if (claim := decode_claim(content, _MergedClaim, "log.merged_directory")) is None:
+    if (claim := decode_claim(content, _DirectoryClaim, str(directory))) is None:
         return
     while True:
         with contextlib.suppress(UnavailableError):
-            if not await _is_foreign(etcd, claim, content, storage_index):
+            if not await _is_foreign(etcd, claim, content, name):
                 return
             break
         await asyncio.sleep(_RETRY_INTERVAL)
     raise ForeignClusterError(
         f"another copy or a later state of this cluster's storage disks has used {directory}: give a copy its own copy "
-        f"of log.merged_directory. If no other cluster needs these segments, delete {directory / CLAIM_FILE_NAME}"
+        f"of that directory. If no other cluster needs its files, delete {directory / CLAIM_FILE_NAME}"
     )
 
 
-async def _is_foreign(etcd: EtcdClient, claim: _MergedClaim, content: bytes, storage_index: int) -> bool:
-    reads = [Range(prefix, prefix=True) for prefix in (f"{_CLAIMS_PREFIX}{storage_index}/", RECOVERIES_PREFIX)]
+async def _is_foreign(etcd: EtcdClient, claim: _DirectoryClaim, content: bytes, name: str) -> bool:
+    reads = [Range(prefix, prefix=True) for prefix in (f"{_CLAIMS_PREFIX}{name}/", RECOVERIES_PREFIX)]
     result = await etcd.txn([], reads)
     values = {item.key: item.value for item in result.ranges[0].items}
     start_revision, recovery_revision = (
@@ -68,19 +68,18 @@ async def _is_foreign(etcd: EtcdClient, claim: _MergedClaim, content: bytes, sto
     return claim.revision > result.revision
 
 
-async def renew_merged_claim(config: Config, directory: Path, storage_index: int) -> NoReturn:
+async def renew_directory_claim(config: Config, directory: Path, name: str) -> NoReturn:
     """A failure is retried, because a full disk must not stop the node."""
-    key = f"{_CLAIMS_PREFIX}{storage_index}/{secrets.token_hex(8)}"
+    key = f"{_CLAIMS_PREFIX}{name}/{secrets.token_hex(8)}"
     has_key, stored_revision = False, 0
     async with EtcdClient(config) as etcd:
-        await process_membership.wait_until_joined()
         while True:
             with contextlib.suppress(UnavailableError, OSError):
                 if not has_key:
                     await etcd.put(key, await asyncio.to_thread(_read_content, directory))
                     has_key = True
                 if (revision := (await etcd.range(key)).revision) != stored_revision:
-                    content = encode_claim(_MergedClaim(key, revision))
+                    content = encode_claim(_DirectoryClaim(key, revision))
                     await asyncio.to_thread(write_atomically, directory / CLAIM_FILE_NAME, [content])
                     stored_revision = revision
             await asyncio.sleep(_RENEWAL_INTERVAL)
