@@ -19,6 +19,7 @@ from tests.support.backups import back_up, read_backup_events
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log
 from tests.support.s3 import run_s3_server
+from tests.support.waiting import wait_until_async
 
 WRITES = {
     "event": lambda log, key: log.append_events(600, user_id=f"user-{key}"),
@@ -71,7 +72,6 @@ async def test_backup_with_expired_events_is_replaced(log, tmp_path, monkeypatch
     assert not (await back_up(log, tmp_path)).files
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="copies4-5: only the current retention is known")
 async def test_backup_with_events_that_an_earlier_retention_deleted_is_replaced(log, tmp_path, monkeypatch):
     await log.append_events(10)
     await log.compact_log()
@@ -81,6 +81,25 @@ async def test_backup_with_events_that_an_earlier_retention_deleted_is_replaced(
         await log.compact_log(1 << 60)
     assert not (await read_catalog(log.etcd)).event_segments
     assert not (await back_up(log, tmp_path)).files
+
+
+async def test_backup_with_a_lost_event_after_the_expired_ones_is_kept(log, tmp_path, monkeypatch):
+    await log.append_events(10)
+    await log.compact_log()
+    window = Window(1 << 60, (await read_catalog(log.etcd)).event_segments[-1].acknowledged_at + 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(Retention, "read_window", AsyncMock(return_value=window))
+        await log.compact_log(1 << 60)
+
+    async def append_later_event():
+        await log.append_events(1)
+        return (await read_catalog(log.etcd)).segments[-1].acknowledged_at > window.start_time_ms
+
+    await wait_until_async(append_later_event, "a later event")
+    await back_up(log, tmp_path)
+    await log.etcd.delete(SEGMENTS_PREFIX + (await read_catalog(log.etcd)).segments[-1].name)
+    with pytest.raises(InvalidInputError, match="choose a new destination"):
+        await back_up(log, tmp_path)
 
 
 @pytest.mark.parametrize(

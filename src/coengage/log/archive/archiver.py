@@ -237,7 +237,8 @@ class Archiver:
     async def _expire_bundles(self, catalog: Catalog, addresses: Sequence[str], retained_offset: int) -> None:
         window = await self._retention.read_window(retained_offset)
         expired = select_expired_segments(window, catalog.bundles)
-        if directories := [get_directory(bundle) for bundle in expired[:MAX_BUNDLE_INPUTS]]:
+        if window and (directories := [get_directory(bundle) for bundle in expired[:MAX_BUNDLE_INPUTS]]):
+            await self._retention.record_expiry(window)
             state = await read_archive_state(self._etcd, self._leader_condition)
             state.mark_directories(directories, catalog.revision)
             await state.commit_changes([Delete(f"{BUNDLES_PREFIX}{name}/", prefix=True) for name in directories])
@@ -246,6 +247,7 @@ class Archiver:
             inputs = select_expired_segments(window, segments) + window.select_segments(segments)[:1]
             inputs = [segment for segment in inputs if segment.row_count and segment.name not in self._damage.segments]
             rule = MergeRequest("", [], [], retained_window=window)
+            await self._retention.record_expiry(window)
             await self._rewrite_bundle(catalog, addresses, catalog.bundles[0], inputs, rule)
             self._retention.record_trim()
 

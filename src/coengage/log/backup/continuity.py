@@ -5,7 +5,6 @@ A log that has a commit also had all earlier ones. So only the files after the l
 
 import asyncio
 import itertools
-import math
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -22,7 +21,7 @@ from coengage.log.catalog import Catalog, read_catalog
 from coengage.log.hash_key import get_hash_key
 from coengage.log.legacy_directives import convert_directives
 from coengage.log.location import Location
-from coengage.log.maintenance.retention import get_max_age
+from coengage.log.maintenance.retention import get_max_age, read_expiry_time
 from coengage.log.reader import SegmentReader, Window
 from coengage.log.records import ATTRIBUTE_KEY, KEY_COLUMNS, RecordType
 from coengage.log.segment import Segment
@@ -42,7 +41,7 @@ async def has_backup_writes(
     while True:
         hash_key = await get_hash_key(etcd) if catalog.deletion_segments else b""
         try:
-            return await _Comparison(config, files, location, catalog, hash_key).has_files(manifest.files)
+            return await _Comparison(config, etcd, files, location, catalog, hash_key).has_files(manifest.files)
         except MissingFileError:
             old_catalog, catalog = catalog, await read_catalog(etcd)
             if (catalog.segments, catalog.bundles) == (old_catalog.segments, old_catalog.bundles):
@@ -51,9 +50,9 @@ async def has_backup_writes(
 
 class _Comparison:
     def __init__(
-        self, config: Config, files: FileClient, location: Location, catalog: Catalog, hash_key: bytes
+        self, config: Config, etcd: EtcdClient, files: FileClient, location: Location, catalog: Catalog, hash_key: bytes
     ) -> None:
-        self._config, self._files, self._location = config, files, location
+        self._config, self._etcd, self._files, self._location = config, etcd, files, location
         self._catalog, self._hash_key, self._archive = catalog, hash_key, Archive(config)
 
     async def has_files(self, files: list[BackupFile]) -> bool:
@@ -111,9 +110,10 @@ class _Comparison:
 
     async def _read_expiry_time(self) -> float:
         """Return the Unix milliseconds from which log.retention has deleted no event."""
+        stored_ms = await read_expiry_time(self._etcd)  # Release 0.5.0 stored none.
         if (max_age := get_max_age(self._config)) is None:
-            return -math.inf
-        return (await ClusterClock(self._config, self._files).read_time()).latest_ms - 1000 * max_age
+            return stored_ms
+        return max(stored_ms, (await ClusterClock(self._config, self._files).read_time()).latest_ms - 1000 * max_age)
 
 
 def _select_holders(segments: list[Segment], offset: int) -> list[Segment]:

@@ -99,6 +99,7 @@ class Compactor:
 
     async def _trim_oldest_segment(self, addresses: Sequence[str], window: Window) -> None:
         async def trim_run(address: str, run: list[Segment]) -> None:
+            await self._retention.record_expiry(window)
             await self._replace_run(address, MergeRequest("", run, [], retained_window=window))
 
         segments = (await read_catalog(self._etcd)).event_segments
@@ -143,8 +144,9 @@ class Compactor:
 
     async def _expire_segments(self, catalog: Catalog, window: Window | None) -> Catalog:
         expired = set(select_expired_segments(window, catalog.event_segments))
-        if not expired:
+        if not window or not expired:
             return catalog
+        await self._retention.record_expiry(window)
         deletions = [Delete(SEGMENTS_PREFIX + segment.name) for segment in expired]
         for start in range(0, len(deletions), MAX_INPUT_COUNT):
             await self._etcd.txn([self._leader_condition], deletions[start : start + MAX_INPUT_COUNT], idempotent=True)

@@ -2,13 +2,15 @@
 
 import math
 from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeAlias
+from typing import Literal, TypeAlias
+
+import msgspec
 
 from coengage.config import Config
 from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
-from coengage.etcd.client import Compare, Delete, EtcdClient
+from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Put
 from coengage.log.cut import get_epoch_ms
 from coengage.log.maintenance.clock_gaps import CLOCK_GAPS_KEY, update_clock_gaps
 from coengage.log.reader import Window
@@ -16,6 +18,23 @@ from coengage.log.segment import Segment
 from coengage.transport.cluster_clock import ClusterClock
 
 AggregateReader: TypeAlias = Callable[[], Awaitable[StoredAggregates | None]]  # Of the newest published cut.
+
+
+_EXPIRY_KEY = "/log/expiry"
+
+
+class _Expiry(msgspec.Struct):
+    time_ms: float  # No retention has deleted an event that was acknowledged at this time or later.
+    format_version: Literal[1] = 1
+
+
+def _decode_expiry_time(item: KeyValue | None) -> float:
+    return msgspec.json.decode(item.value, type=_Expiry).time_ms if item else -math.inf
+
+
+async def read_expiry_time(etcd: EtcdClient) -> float:
+    """Return the latest `start_time_ms` that was passed to `Retention.record_expiry`."""
+    return _decode_expiry_time(await etcd.get(_EXPIRY_KEY))
 
 
 def get_max_age(config: Config) -> float | None:
@@ -67,6 +86,13 @@ class Retention:
             return window
         after_offset = min(window.after_offset, rule.after_offset or 0)
         return Window(after_offset, min(window.start_time_ms, rule.first_epoch * rule.epoch_ms))
+
+    async def record_expiry(self, window: Window) -> None:
+        """Call this before the deletion of events outside `window`, so that a backup can tell that from a loss."""
+        put = Put(_EXPIRY_KEY, msgspec.json.encode(_Expiry(window.start_time_ms)))
+        while _decode_expiry_time(item := await self._etcd.get(_EXPIRY_KEY)) < window.start_time_ms:
+            is_unchanged = Compare(_EXPIRY_KEY, "mod_revision", "==", item.mod_revision if item else 0)
+            await self._etcd.txn([is_unchanged], [put], idempotent=True)
 
     def is_trim_due(self) -> bool:
         return self._max_age is not None and read_clock() >= self._trim_time + self._max_age / EPOCHS_PER_WINDOW
