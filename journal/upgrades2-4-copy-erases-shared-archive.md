@@ -24,7 +24,13 @@ cluster, archiving waits until the old directories are deleted, and after a retu
 changed no bundle, with and without its paths, and the moved original then exported and erased its users.
 
 **Open.** A copy on other machines takes the archive if no controller of the original has renewed the claim since the copy. Its disks and
-the archive then equal those of a cluster that has moved there, so only a confirmation for every move could stop it.
+the archive then equal those of a cluster that has moved there, so only a confirmation for every move could stop it. A move is a copy whose original is then
+destroyed, and a stopped original on another machine shows nothing of that. So any rule either lets both erase or neither. The same holds for a
+merged directory, for a copy after `recover` while the original is stopped, and for a backup destination that the original hasn't used since the copy.
+
+**Later fixes.** If the original has run since the copy, [the merged directory's claim](copies5-2-original-moved-after-copy.md) now stops a copy on any
+machine, and `backup` reads the archive's claim. That costs two small reads per backup. After a recovery from an old disk, existing destinations
+are refused until the archive's takeover, about 30 s. tests/archive/test_archive_claims.py shows it.
 
 **Rejected.** Inodes survive a snapshot of a volume, and host names change with each container. A lease would give the archive to a copy
 during any outage of the original.

@@ -19,4 +19,4 @@ format 3 has another field.
 and the moved original replaced it. `test_backup_replaces_one_of_release_0_4_0` replaced a backup whose writes its log never had, which is this bug. Its log
 now has them.
 
-**Limit.** A copy on other machines that backs up first takes the destination, and the original is then refused (upgrades2-4).
+**Limit.** Unless the archive's claim shows it, a copy on other machines that backs up first takes the destination, and the original is then refused (upgrades2-4).
