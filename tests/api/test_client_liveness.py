@@ -16,8 +16,9 @@ import psutil
 import pyarrow as pa
 import pytest
 
-from coengage import AsyncClient, Client, CoengageError, UnavailableError
+from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
 from coengage.cli.import_events import run_import
+from coengage.client.blocking_client import get_background_loop
 from coengage.core.results import ImportProgress
 from coengage.events.decoding import decode_events
 
@@ -33,6 +34,37 @@ def send_event():
     print(client.send_events(iter([{"user_id": 1, "item_id": 2}])).accepted)
 
 threading.Thread(target=send_event).start()
+"""
+INTERRUPTED_CALLS = """
+import itertools, sys
+from coengage import Client
+
+def interrupt_call(_frame, event, _argument):
+    if event in ("call", "c_return") and next(event_indexes) == interrupted_index:  # Where Python handles signals.
+        raise KeyboardInterrupt
+
+client = Client(sys.argv[1], timeout=60)
+for interrupted_index in range(150):
+    client.upsert_items([])
+    event_indexes = itertools.count()
+    try:
+        sys.setprofile(interrupt_call)
+        client.upsert_items([])
+        sys.setprofile(None)
+    except KeyboardInterrupt:
+        pass
+print(client.hide_items("tent").accepted)
+"""
+READ_AFTER_CHILD = """
+import os, sys
+from coengage import Client
+
+client = Client(sys.argv[1], timeout=60)
+if os.fork():
+    os.wait()
+    client.explain("ana")
+else:
+    client.get_status()
 """
 FORK_DURING_IMPORT = """
 import os, signal, sys, threading, time
@@ -228,3 +260,54 @@ def test_failed_deletion_is_cancelled_before_the_next_event_is_dated(server, cli
     server.on_request = lambda path, *_: paths.append(path)
     client.send_events(EVENT)
     assert paths[0] == "/v1/writes/cancel"
+
+
+def test_interrupted_backfill_is_cancelled_before_the_next_write(server, client, monkeypatch):
+    def hold_events(path, *_):
+        if path == "/v1/events":
+            is_received.set()
+            is_released.wait(60)
+        else:
+            paths.append(path)
+
+    def generate_events():
+        yield EVENT
+        assert is_received.wait(60)
+        paths.clear()
+        # Delays the event loop until the next call is waiting too.
+        get_background_loop().call_soon_threadsafe(time.sleep, 0.2)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr("coengage.events.readers.records.CHUNK_ROWS", 1)
+    server.on_request, paths, is_received, is_released = hold_events, [], threading.Event(), threading.Event()
+    server.handle_error = lambda *_: None  # The client resets the held connection.
+    with pytest.raises(KeyboardInterrupt):
+        client.send_events(generate_events(), backfill=True)
+    client.retract_events(first_offset=1)
+    is_released.set()
+    assert paths[0] == "/v1/writes/cancel"
+
+
+def test_forked_processes_share_the_highest_version(server):
+    def answer_read(path, body, result):
+        result["version"] = 7
+        if path == "/v1/explain":
+            requests.append(json.loads(body))
+
+    server.on_request, requests = answer_read, []
+    subprocess.run([sys.executable, "-c", READ_AFTER_CHILD, server.url], check=True)
+    assert {request.get("min_version") for request in requests} == {7}
+
+
+@pytest.mark.parametrize("content", [None, "no certificate"], ids=["missing", "invalid"])
+def test_unusable_ca_file_is_invalid_input(tmp_path, content):
+    path = tmp_path / "authority.pem"
+    if content:
+        path.write_text(content)
+    with pytest.raises(InvalidInputError, match=r"authority\.pem"):
+        Client("https://127.0.0.1", ca_file=path)
+
+
+def test_interruption_at_any_instruction_blocks_no_later_call(server):
+    command = [sys.executable, "-c", INTERRUPTED_CALLS, server.url]
+    assert subprocess.run(command, stdout=subprocess.PIPE, timeout=90).stdout == b"1\n"

@@ -16,7 +16,7 @@ from click.testing import CliRunner
 from prometheus_client.parser import text_string_to_metric_families
 
 from coengage.cli.consume import command
-from coengage.core.errors import InvalidEventError, InvalidInputError
+from coengage.core.errors import InvalidEventError, InvalidInputError, UnavailableError
 from coengage.events.read_options import ReadOptions
 from coengage.kafka.consumer import TopicConsumer
 from coengage.kafka.properties import read_properties
@@ -273,3 +273,29 @@ def test_batch_is_retried_if_a_server_refuses_a_cached_event_type(monkeypatch):
     consumer.store_offsets = lambda _: stop_event.set()
     TopicConsumer(consumer, client, ReadOptions(), letters.extend, backfill=False).consume_topic("events", stop_event)
     assert len(letters) == 1
+
+
+def test_batch_that_times_out_is_saved_in_parts(monkeypatch):
+    def send_events(events, backfill):
+        attempt_sizes.append(len(events))
+        assert len(attempt_sizes) < 100
+        if len(events) > 3:
+            raise UnavailableError("no response within the timeout")
+        saved_ids.extend(events["item_id"].to_pylist())
+        return mock.Mock(accepted=len(events))
+
+    def store_offsets(message):
+        assert len(saved_ids) == messages.index(message) + 1
+        if message is messages[-1]:
+            stop_event.set()
+
+    monkeypatch.setattr("coengage.kafka.consumer.RETRY_INTERVAL_SECONDS", 0)
+    consumer, stop_event, attempt_sizes, saved_ids = mock.Mock(store_offsets=store_offsets), threading.Event(), [], []
+    messages = [mock.Mock(error=lambda: None, partition=lambda: 0, timestamp=lambda: (0, 1)) for _ in range(20)]
+    for index, message in enumerate(messages):
+        message.value.return_value = json.dumps({"user_id": "ana", "item_id": index}).encode()
+    consumer.consume.side_effect = [messages]
+    consumer.list_topics.return_value.topics = {"events": mock.Mock(error=None)}
+    client = mock.Mock(send_events=send_events, get_event_types=lambda: ["click"])
+    TopicConsumer(consumer, client, ReadOptions(), None, backfill=False).consume_topic("events", stop_event)
+    assert saved_ids == list(map(str, range(20)))

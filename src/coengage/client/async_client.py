@@ -19,6 +19,7 @@ from coengage.client.failover import EndpointPool, get_body
 from coengage.client.json_events import send_json_events, send_json_rows
 from coengage.client.json_records import convert_item
 from coengage.client.routing import ShardRouter
+from coengage.client.shared_version import SharedVersion
 from coengage.client.threads import load_arrow_module, run_callback, run_in_thread
 from coengage.client.write_order import MAX_WRITE_SECONDS, WriteOrder
 from coengage.core.errors import BatchTooLargeError, CoengageError, UnavailableError
@@ -128,7 +129,7 @@ class AsyncClient:
         self._write_order = WriteOrder(self._pool)
         self._timeout = timeout
         self._bulk_timeout = max(timeout, MIN_BULK_TIMEOUT_SECONDS)
-        self._min_version = 0
+        self._min_version = SharedVersion()
         self._event_types: list[str] = []
         self._event_types_expiry = 0.0
         self._is_importer_loaded = False
@@ -407,10 +408,10 @@ class AsyncClient:
         return self._event_types
 
     def _get_version_parameter(self) -> dict[str, Any]:
-        return {"min_version": self._min_version} if self._min_version else {}
+        return {"min_version": version} if (version := self._min_version.get_version()) else {}
 
     def _observe_version(self, version: int) -> None:
-        self._min_version = max(self._min_version, version)
+        self._min_version.record_version(version)
 
     def _decode_versioned(self, body: bytes) -> dict[str, Any]:
         result = msgspec.json.decode(body)

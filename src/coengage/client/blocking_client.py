@@ -52,6 +52,38 @@ def _evaluate_iterables(value: Any) -> Any:
     return list_elements(value)
 
 
+def _run_in_background(create_coroutine: Callable[[], Coroutine[Any, Any, Result]]) -> Result:
+    """Wait only on queues: a signal handler's exception can leave a concurrent future locked, which blocks the loop."""
+    jobs: queue.SimpleQueue[Job | None] = queue.SimpleQueue()
+    cancellations: queue.SimpleQueue[object] = queue.SimpleQueue()
+    tasks: list[asyncio.Task[Result]] = []
+
+    async def run_method() -> Result:
+        caller_jobs.set(jobs)
+        return await create_coroutine()
+
+    def start_method() -> None:
+        tasks.append(loop.create_task(run_method()))
+        tasks[0].add_done_callback(lambda _: jobs.put(None))
+
+    def cancel_method() -> None:
+        for task in tasks:
+            task.cancel()
+        asyncio.gather(*tasks, return_exceptions=True).add_done_callback(cancellations.put)
+
+    loop = get_background_loop()
+    try:
+        loop.call_soon_threadsafe(start_method)
+        while job := jobs.get():
+            job()
+    except BaseException:
+        if loop is get_background_loop():  # Otherwise a callback has forked, and this child lacks the loop's thread.
+            loop.call_soon_threadsafe(cancel_method)
+            cancellations.get()  # The call must record its write IDs before the next one starts.
+        raise
+    return tasks[0].result()
+
+
 def make_blocking(
     method: Callable[Concatenate[AsyncClient, Parameters], Coroutine[Any, Any, Result]], *, streams_input: bool = False
 ) -> Callable[Concatenate["Client", Parameters], Result]:
@@ -62,20 +94,7 @@ def make_blocking(
         if not streams_input:
             arguments = tuple(map(_evaluate_iterables, arguments))
             keywords = {name: _evaluate_iterables(value) for name, value in keywords.items()}
-        jobs: queue.SimpleQueue[Job | None] = queue.SimpleQueue()
-
-        async def run_method() -> Result:
-            caller_jobs.set(jobs)
-            return await method(self._client, *arguments, **keywords)
-
-        future = asyncio.run_coroutine_threadsafe(run_method(), get_background_loop())
-        try:
-            future.add_done_callback(lambda _: jobs.put(None))
-            while job := jobs.get():
-                job()
-            return future.result()
-        finally:
-            future.cancel()  # Stops the call after a KeyboardInterrupt.
+        return _run_in_background(lambda: method(self._client, *arguments, **keywords))
 
     return call_method
 

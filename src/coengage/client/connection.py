@@ -15,7 +15,7 @@ import httptools
 
 from coengage.client.loop_local import LoopLocal
 from coengage.client.threads import run_in_thread
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import InvalidInputError, describe_option
 from coengage.core.write_ids import CALL_TIME_HEADER, WRITE_ID_HEADER
 
 DEFAULT_PORTS = {"http": 80, "https": 443}
@@ -211,7 +211,10 @@ class Endpoint:
             raise InvalidInputError(f"expected a URL such as http://127.0.0.1:8400, got {url!r}") from error
         if api_key and not (api_key.isascii() and api_key.isprintable()):
             raise InvalidInputError("api_key must consist of printable ASCII characters")
-        self.tls_context = ssl.create_default_context(cafile=ca_file) if parts.scheme == "https" else None
+        try:
+            self.tls_context = ssl.create_default_context(cafile=ca_file) if parts.scheme == "https" else None
+        except OSError as error:
+            raise InvalidInputError(f"cannot load {describe_option('ca_file')} {ca_file!r}: {error}") from error
         self._path_prefix = parts.path
         self._headers = f"Host: {parts.netloc}\r\n" + (f"Authorization: Bearer {api_key}\r\n" if api_key else "")
         self._pools = LoopLocal(lambda: ConnectionPool(self), ConnectionPool.close_sockets)

@@ -1,7 +1,6 @@
 """Where the clients run blocking work, and the caller's own code."""
 
 import asyncio
-import concurrent.futures
 import contextlib
 import contextvars
 import functools
@@ -56,20 +55,25 @@ async def run_callback(callback: Callable[[Any], object] | None, argument: objec
 async def _run_job(
     submit: Callable[[Job], None], function: Callable[..., Result], arguments: tuple[Any, ...]
 ) -> Result:
-    future: concurrent.futures.Future[Result] = concurrent.futures.Future()
+    loop = asyncio.get_running_loop()
+    future: asyncio.Future[Result] = loop.create_future()  # A signal could leave a concurrent future locked.
+
+    def set_outcome(setter: Callable[[Any], object], value: object) -> None:
+        with contextlib.suppress(RuntimeError):  # The loop may have been closed.
+            loop.call_soon_threadsafe(lambda: future.done() or setter(value))
 
     def complete_future() -> None:
         caller_jobs.set(None)
-        if future.set_running_or_notify_cancel():
+        if not future.cancelled():
             try:
-                future.set_result(function(*arguments))
+                set_outcome(future.set_result, function(*arguments))
             except StopIteration as error:  # An asyncio future can't hold it.
-                future.set_exception(RuntimeError(f"a callback raised {error!r}"))
+                set_outcome(future.set_exception, RuntimeError(f"a callback raised {error!r}"))
             except Exception as error:
-                future.set_exception(error)
+                set_outcome(future.set_exception, error)
             except BaseException:  # KeyboardInterrupt or SystemExit would stop the event loop.
-                future.set_exception(concurrent.futures.CancelledError())
+                set_outcome(future.cancel, None)
                 raise
 
     submit(functools.partial(contextvars.copy_context().run, complete_future))
-    return await asyncio.wrap_future(future)
+    return await future

@@ -47,17 +47,21 @@ class TopicConsumer:
             on_assign=lambda _, assigned: logger.info("assigned", partitions=[entry.partition for entry in assigned]),
         )
         messages: list[Message] = []
+        batch_size = MAX_BATCH_MESSAGES
         while not stop_event.is_set():
             if not (messages := messages or self._read_messages()):
                 continue
+            batch = messages[:batch_size]
             try:
-                self._save_messages(messages)
+                self._save_messages(batch)
             except UnavailableError as unavailable_error:
                 logger.warning("the cluster is unavailable; retrying the batch", cause=str(unavailable_error))
+                if not isinstance(unavailable_error.__cause__, InvalidEventError):
+                    batch_size = max(len(batch) // 2, 1)  # On a slow link, the whole batch would time out again.
                 time.sleep(RETRY_INTERVAL_SECONDS)
             else:
-                self._store_offsets(messages)
-                messages = []
+                self._store_offsets(batch)
+                messages, batch_size = messages[len(batch) :], min(2 * batch_size, MAX_BATCH_MESSAGES)
 
     def _read_messages(self) -> list[Message]:
         messages = []
