@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import socket
+from collections.abc import Awaitable
 from typing import Any
 
 import aiohttp
@@ -32,6 +33,14 @@ class _PeerConnector(aiohttp.BaseConnector):
             for option in _KEEPALIVE_OPTIONS:
                 peer_socket.setsockopt(*option)
         return protocol
+
+    def close(self, **options: Any) -> Awaitable[None]:
+        """Abort the connections: an orderly TLS shutdown would wait 30 s for a paused or unreachable peer."""
+        idle_protocols = [protocol for connections in self._conns.values() for protocol, _ in connections]
+        for protocol in (*idle_protocols, *self._acquired):
+            if isinstance(protocol, ResponseHandler) and protocol.transport:  # Otherwise it is connecting or closed.
+                protocol.transport.abort()
+        return super().close(**options)
 
     def _release(self, key: Any, protocol: ResponseHandler, *, should_close: bool = False) -> None:
         # If a body ends while reading is paused, aiohttp 3.14 restarts the read timer on the idle connection.

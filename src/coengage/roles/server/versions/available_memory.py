@@ -1,6 +1,7 @@
 """The memory that a server can still take, and the return of freed memory to the system."""
 
 import asyncio
+import contextlib
 import ctypes
 from collections.abc import Awaitable, Callable
 
@@ -35,9 +36,14 @@ class AvailableMemory:
         self.reclaimers: list[Callable[[], Awaitable[None]]] = []  # Each frees memory that no request needs.
         self.load_interrupters: list[Callable[[], bool]] = []  # See `HeldVersions.interrupt_loads`.
         self._reclaimed_at = 0.0
-        self.update_sample()
+        self._read_sample()
 
     def update_sample(self) -> None:
+        """Keep the previous sample while no file can be opened."""
+        with contextlib.suppress(OSError):
+            self._read_sample()
+
+    def _read_sample(self) -> None:
         (self.total_bytes, self.available_bytes), self._sampled_at = read_memory(), read_clock()
 
     def reserve_free_bytes(self, size: int, margin: int) -> bool:

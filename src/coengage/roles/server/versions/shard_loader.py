@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
@@ -91,11 +91,12 @@ class ShardLoader:
 
     def _check_standby(self, remaining_seconds: float) -> None:
         """The current version's live state keeps growing, and would otherwise get this process killed."""
-        memory = read_memory()
-        if remaining_seconds > 0 and memory.available_bytes >= _MIN_AVAILABLE_SHARE * memory.total_bytes:
-            self._schedule_standby_check(remaining_seconds)
-        else:
-            start_task(self.release_standby())
+        with suppress(OSError):  # Without a file descriptor, the available memory is unknown.
+            memory = read_memory()
+            if remaining_seconds > 0 and memory.available_bytes >= _MIN_AVAILABLE_SHARE * memory.total_bytes:
+                self._schedule_standby_check(remaining_seconds)
+                return
+        start_task(self.release_standby())
 
     def _take_standby(self) -> LoadedShard | None:
         standby, self._standby = self._standby, None
