@@ -40,9 +40,18 @@ or with long IDs, tuning has a smaller sample. The effect on recall was not meas
 **Failed attempt.** Reading the log in groups of 2 MiB instead of 16 gave 118 MiB in the merge, so it was reverted. Two earlier runs of it
 timed out on an overloaded machine.
 
-**Still open.** The cause of the merge's 117 MiB is unknown. Without a log, that task's NumPy and Arrow arrays peak at 40 MiB together.
+**What remained.** The cause of the merge's 117 MiB was unknown. Without a log, that task's NumPy and Arrow arrays peak at 40 MiB together.
 Some sizes are also fixed. The log reader decodes groups of 16 MiB and fetches the next one meanwhile, and a task holds all
-codebooks, up to 64 MB. tests/build/test_task_memory.py has the passing cases, and an expected failure for the reader.
+codebooks, up to 64 MB. tests/build/test_task_memory.py has the passing cases.
 
 **A later review** changed nothing. In process, two merges of 2,000 events added 10 MiB, or 24 in a first run, so loading kernels doesn't
 explain the 117 MiB. Smaller groups would pass the expected failure, but as measured above they don't lower the peak.
+
+**Third fix.** The cause was the worker's allocator, which never unmaps a freed block during a build. Below a `build.task_memory` of 1 GiB, it now unmaps those
+of 256 KiB or more, and the reader's groups have at most 1/32 of the limit. In one run each with 64 MiB, the worker grew in the merge by 203 MiB before,
+by 71 with the first change, and by 66 with both (56 in a second run). In `aggregate`, it grew by 184 and then 49.
+
+**Cost.** That build took 22 s instead of 11 to reach `index`. Builds with the default limit are unchanged.
+
+**Still open.** An unmerged segment's slots are decoded whole, and a task holds all codebooks. The retained memory at 1 GiB or more was not measured.
+tests/log/test_cut_memory.py has an expected failure for the segment, and tests/build/test_worker_allocator.py tests the allocator.

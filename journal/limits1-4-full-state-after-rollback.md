@@ -24,3 +24,5 @@ without them must have the flag. Only a retraction says which of them are bad.
 
 Later events are dropped too. Reserving half of the limit for them would avoid that, but would drop events and set the flag after rollbacks that now are complete.
 So we did not try it. `test_event_after_a_rollback_is_served_or_causes_a_build` is an expected failure.
+
+A later review changed nothing either. A replay without the rolled-back events would keep the later ones, but needs the flag too, and a second live state beside the full one.

@@ -8,6 +8,7 @@ Found by an independent model-run test of the servers' memory (memory4-2).
 A kernel also counted as cached if only another CPU's was, as in the container image on a CPU without AVX2.
 
 **Fix.** The check reads the cache's index for this CPU. If a serving kernel is missing and can't be stored, a server uses `kernels/` in its data directory as its cache.
+With an empty, unwritable cache, it then had 401 MiB.
 
 **Rejected.** A fixed name in `/tmp` would let another user supply machine code.
 

@@ -75,7 +75,7 @@ async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd,
     faulty_worker = max(separated_workers)  # Without the server, a tie removes the lowest address.
     separated_from_server = {faulty_worker, server.node.address}
     monkeypatch.setattr(FileClient, "_request", send_request)
-    monkeypatch.setattr(node, "_retain_freed_memory", lambda: None)
+    monkeypatch.setattr(node, "_configure_allocators", lambda _: None)
     monkeypatch.setattr(node.gc, "freeze", lambda: None)
     monkeypatch.setattr(node.LogCut, "process_config", None)
     async with contextlib.AsyncExitStack() as stack, asyncio.timeout(200):

@@ -32,6 +32,7 @@ from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 _UNPIN_TIMEOUT = 1.0
+_GROUP_SHARE = 1 / 32  # Of `build.task_memory`, for a group of segments.
 
 
 @dataclass(frozen=True)
@@ -113,7 +114,8 @@ class LogCut:
     async def _read_tables(self, slots: range) -> AsyncGenerator[pa.Table, None]:
         async with FileClient(config := self.process_config or self.config) as files:
             reader_type = IntactBlockReader if self.skip_damaged else SegmentReader
-            reader = reader_type(files, self.config.cluster.storage_nodes, slots, archive=Archive(config))
+            storage_nodes, group_bytes = self.config.cluster.storage_nodes, _GROUP_SHARE * self.config.build.task_memory
+            reader = reader_type(files, storage_nodes, slots, archive=Archive(config), max_group_bytes=group_bytes)
             async with contextlib.aclosing(reader.read_groups(self.event_segments, is_bulk=True)) as groups:
                 async for _, rows in groups:
                     yield rows

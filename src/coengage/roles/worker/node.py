@@ -34,7 +34,8 @@ _CONNECT_TIMEOUT = 10.0
 _DISK_STALL_TIMEOUT = 4.0
 _IDLE_POLLS_BEFORE_TRIM = 30
 _LIBC = ctypes.CDLL(None)
-_M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8  # From <malloc.h>.
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -3, -4, -8  # From <malloc.h>.
+_MIN_RETAINING_TASK_MEMORY, _MMAP_THRESHOLD = 1 << 30, 256 << 10
 
 logger = structlog.get_logger(__name__)
 
@@ -113,15 +114,20 @@ async def _serve_scheduler(
         await asyncio.wait_for(worker.close(timeout=1), _CONNECT_TIMEOUT)
 
 
-def _retain_freed_memory() -> None:
-    """Make malloc reuse large blocks, since page faults on new mappings cost a tenth of a build's CPU time."""
-    for parameter, value in (_M_ARENA_MAX, 1), (_M_MMAP_MAX, 0), (_M_TRIM_THRESHOLD, -1):
+def _configure_allocators(task_memory: int) -> None:
+    """Make malloc reuse large blocks, since page faults on new mappings cost a tenth of a build's CPU time.
+
+    The heap's fragments would exceed a small `task_memory`, so freed blocks are then unmapped.
+    """
+    is_retaining = task_memory >= _MIN_RETAINING_TASK_MEMORY
+    options = {_M_MMAP_MAX: 0, _M_TRIM_THRESHOLD: -1} if is_retaining else {_M_MMAP_THRESHOLD: _MMAP_THRESHOLD}
+    for parameter, value in {_M_ARENA_MAX: 1, **options}.items():
         _LIBC.mallopt(parameter, value)
     pa.set_memory_pool(pa.system_memory_pool())
 
 
 async def run_node(config: Config) -> None:
-    _retain_freed_memory()
+    _configure_allocators(config.build.task_memory)
     gc.freeze()  # A full collection of the imported modules would pause all tasks for 0.2 s.
     # The default size counts all cores of the machine, not those of this node.
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_get_thread_count(config) + 4))
