@@ -9,6 +9,7 @@ import pytest
 from coengage import AsyncClient
 from coengage.core.errors import UnavailableError
 from coengage.log.catalog import read_catalog
+from coengage.roles.storage.etcd_disk import EtcdDisk
 from tests.faults.deployment import Deployment
 from tests.faults.process_faults import erase_disk, kill_node, restore_snapshot, save_snapshot
 from tests.faults.scenario import wait_for_recovery
@@ -16,7 +17,7 @@ from tests.faults.workload import create_session
 from tests.support.cluster import run_cli
 from tests.support.event_log import open_log
 from tests.support.ports import reserve_ports
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import wait_until, wait_until_async
 
 NODE_COUNTS = {"storage": 3, "servers": 2, "controllers": 1, "workers": 1}
 
@@ -106,3 +107,20 @@ async def test_one_node_with_data_continues_after_the_operator_gives_up_two_empt
     async with open_log(cluster.config) as log:
         assert await log.etcd.get("/key") is None
         assert await log.read_all_rows() == expected_rows
+
+
+def test_empty_node_accepts_the_name_of_an_absent_node(storage_cluster):
+    cluster = storage_cluster
+    config_path = next(cluster.get_data_directory(1).parent.rglob("storage-1.toml"))
+    wait_until(lambda: EtcdDisk(cluster.nodes[1].config).get_node_name(2) == "storage-2", "the name of storage-2", 90)
+    for index in range(3):
+        cluster.kill_node(index)
+    shutil.rmtree(cluster.get_data_directory(0))
+    for index in (0, 1):
+        cluster.start_node(index)
+    for index in (0, 1):
+        cluster.wait_for_outage(index, "waiting for")
+    result = run_cli("recover", "--config", config_path, "--without", "storage-0", "--without", "storage-2")
+    assert result.returncode == 0, result.stderr
+    cluster.start_node(2)
+    cluster.wait_until_ready()

@@ -59,9 +59,13 @@ class EtcdDisk:
     def get_node_name(self, index: int) -> str:
         return self._state.node_names.get(index, self._addresses[index])
 
-    def set_node_name(self, index: int, name: str) -> None:
+    @property
+    def node_names(self) -> dict[int, str]:
+        return self._state.node_names
+
+    def set_node_names(self, names: dict[int, str]) -> None:
         with contextlib.suppress(OSError):
-            self._update_state(node_names=self._state.node_names | {index: name})
+            self._update_state(node_names=names)
 
     @property
     def bootstrap_token(self) -> str:

@@ -42,6 +42,7 @@ class PeerReport(msgspec.Struct, frozen=True):
     is_unconfirmed_copy: bool
     is_disputed: bool
     has_damaged_revision: bool
+    node_names: dict[int, str]  # By index. An empty node has never heard from an absent one.
 
 
 def find_diverged_nodes(reports: dict[int, PeerReport]) -> set[int]:
@@ -86,8 +87,9 @@ class StoragePeers:
         for report in reports.values():
             self._disk.adopt_record(report.state.record)
         reports[self.own_index] = await self._create_report(needs_position)
-        for index, report in reports.items():
-            self._disk.set_node_name(index, report.name)
+        known_names = {index: name for report in reports.values() for index, name in report.node_names.items()}
+        current_names = {index: report.name for index, report in reports.items()}
+        self._disk.set_node_names(known_names | self._disk.node_names | current_names)
         self.last_reports = reports
         return reports
 
@@ -130,6 +132,7 @@ class StoragePeers:
             self._disk.is_unconfirmed_copy(),
             self.is_disputed,
             self._disk.has_damaged_revision(),
+            self._disk.node_names,
         )
 
     async def _serve_report(self, http_request: web.Request) -> web.Response:
