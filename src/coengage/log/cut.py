@@ -165,6 +165,7 @@ async def open_cut(
     """Cut the log at its newest offset. The cut's files are kept until exit, or until the next cut is opened.
 
     With `must_backdate`, or if the history window has no segment, it gets the time and the window of `published_rule`.
+    Before the first version after a restore, `must_backdate` extends the window to that of the source's graph.
     """
     previous_pin = await etcd.get(PIN_KEY)
     # All files are pinned first, so that none is collected between reading the catalog and pinning its names.
@@ -178,6 +179,8 @@ async def open_cut(
         if not published_log_offset and (seconds := config.build.history_window):
             # Restored events expire only if their source had published them.
             published_log_offset, source_time_ms = await read_restored_publication(etcd)
+            if must_backdate:  # The source's graph had its window, and the events that were unpublished at its cut.
+                source_time_ms = max(source_time_ms - int(1000 * max(seconds, config.build.freshness_deadline)), 0)
             if published_log_offset:
                 expiry_ms = min(expiry_ms, source_time_ms + int(1000 * seconds))
         window, event_segments = select_window(config, catalog.history_segments, published_log_offset, expiry_ms)

@@ -315,8 +315,9 @@ class BuildRunner:
             )
             aggregates = await self._update_aggregates(aggregates_id, update, previous)
             self.status = replace(self.status, default_event_budget=default_budget)
-        may_expire_events = graphs and cut.epoch_ms and (graphs[-1].user_count or not graphs[-1].history_complete)
-        if may_expire_events and not cut.is_backdated and not aggregates.used_event_count:
+        is_restored = not graphs and cut.window.after_offset > 0
+        had_events = is_restored or (graphs and (graphs[-1].user_count or not graphs[-1].history_complete))
+        if had_events and cut.epoch_ms and not (must_backdate or cut.is_backdated or aggregates.used_event_count):
             cause = ", except retracted or deleted ones, and types without a positive weight in events.weights"
             self._check_empty_window(cut, cut_clock_time, cause)
             raise _EmptyWindowError
