@@ -10,5 +10,6 @@ Found by an independent model-run test of the fix for inputs4-3 (inputs5-5).
 comma, or the first cell is a number, so `Ana Lee,Gas stove` is still read.
 
 **Cost.** Without a header, a file whose first IDs mostly have three words, as in `Mary Ann Lee,tent`, needs `--separator`. With one ID column, two suffice.
+[inputs7-1](inputs7-1-titles-refused-as-space-separated.md) limits that to lines with equally many words.
 
 **Test.** `test_line_with_pipes_is_not_split_inside_a_value` in tests/events/test_ambiguous_syntax.py.

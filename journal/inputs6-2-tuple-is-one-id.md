@@ -6,7 +6,7 @@ Found by a model-run review of the fix for inputs5-4 (inputs6-2).
 
 **Cause.** The patterns listed the types and the spacing of all elements.
 
-**Fix.** A cell in matching brackets is refused if it starts with a literal and a comma, whatever follows.
+**Fix.** A cell in matching brackets is refused if it starts with a literal and a comma, except as in [inputs7-3](inputs7-3-title-refused-as-a-tuple.md).
 
 **Cost.** An ID of that form, such as the coordinates `(1.5, 2.5)`, needs `--id-format text`.
 

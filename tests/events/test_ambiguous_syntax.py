@@ -135,6 +135,31 @@ def test_line_with_pipes_is_not_split_inside_a_value(tmp_path, line):
         read_pairs(write_file(tmp_path / "a.csv", f"{line}\n"), columns=["user_id", "item_id"])
 
 
+@pytest.mark.parametrize("separator", ["\t", " "])
+def test_line_is_not_split_inside_its_last_quoted_value(tmp_path, separator):
+    path, columns = write_file(tmp_path / "a.csv", f'17{separator}"Tent, green"\n'), ["user_id", "item_id"]
+    with pytest.raises(InvalidInputError, match="may separate the columns"):
+        read_pairs(path, columns=columns)
+    assert read_pairs(path, columns=columns, separator=separator) == [("17", "Tent, green")]
+
+
+@pytest.mark.parametrize("separator", [",", ", ", ";", " | ", "::"])
+@pytest.mark.parametrize("columns", ["user_id,item_id", "item_id,user_id", "-,user_id,item_id", "item_id,user_id,-"])
+def test_titles_of_different_lengths_need_no_separator_option(tmp_path, separator, columns):
+    titles = ["Toy Story (1995)", "Heat (1995)", "12 Angry Men (1957)", "The Usual Suspects (1995)", "Up Close (1996)"]
+    rows, names = [{"user_id": "17", "item_id": title, "-": "4"} for title in titles], columns.split(",")
+    text = "".join(separator.join(row[name] for name in names) + "\n" for row in rows)
+    assert read_pairs(write_file(tmp_path / "a.csv", text), columns=names) == [("17", title) for title in titles]
+
+
+@pytest.mark.parametrize(
+    "text", ["1 2 4,5\n1 3 4\nTotal\n", "ana tent 4,5\nbob tent 4\nbob lamp 1,5\n", "1 2 ok, yes\n1 3 no\n1 4 a b c\n"]
+)
+def test_spaces_between_a_constant_number_of_cells_or_after_numbers_are_no_text(tmp_path, text):
+    with pytest.raises(InvalidInputError, match="may separate the columns"):
+        read_pairs(write_file(tmp_path / "a.csv", text), columns=["user_id", "item_id"])
+
+
 def test_other_separator_in_an_ignored_cell_before_the_id_is_refused(tmp_path):
     with pytest.raises(InvalidInputError, match="may separate the columns"):
         read_file_ids(tmp_path / "a.csv", "shop|Tent,green\n", columns=["-", "item_id"])
@@ -163,6 +188,7 @@ def test_nested_or_multiline_list_is_refused_as_an_item_id(tmp_path, cell):
         *["('a', None)", "(nan, 1.0)", "(np.int64(1),)", "('a','b')", "['a', None]"],
         *["{'a', 'b'}", "[1,null]", "[1.0, 2.0]", "[np.int64(1), np.int64(2)]"],
         *["('a', 1.5)", "(1,2)", "( 1, 2, )", "(True, 'a')", "((1, 2), (3, 4))", "[1.5, 2.5]", "{1, date(2024, 3, 1)}"],
+        *["(1.5, 'Tent (XL) green')", "[(1, 2) (3, 4)]", "(1, [2], (3, 4) )"],
     ],
 )
 def test_unparsable_python_collection_is_refused_as_an_item_id(tmp_path, first_cell, cell):
@@ -175,7 +201,11 @@ def test_unparsable_python_collection_is_refused_as_an_item_id(tmp_path, first_c
 
 
 @pytest.mark.parametrize(
-    "cell", ["(500) Days, Summer (2009)", "(Live, 1999)", "(0, 10]", "(1.5)", "[1] Tent, green [2]"]
+    "cell",
+    [
+        *["(500) Days, Summer (2009)", "(Live, 1999)", "(0, 10]", "(1.5)", "[1] Tent, green [2]"],
+        *["(1, 2, 3) Go (Live)", "(10,000 Maniacs) Live (1993)", "[1999, Live] Song [Remix]"],
+    ],
 )
 def test_text_in_brackets_is_one_item_id(tmp_path, cell):
     path = write_file(tmp_path / "a.csv", f'user_id,item_id\n1,tent\n1,"{cell}"\n')

@@ -31,7 +31,8 @@ _PRINTED_LIST = rf"^\[(\s*{_NUMPY_NUMBER}(\s+{_NUMPY_NUMBER})+|{QUOTED_TEXT}[\s,
 _LITERAL = (
     rf"(b?{QUOTED_TEXT}|-?\d[-+.\deE]*|-?inf|(?i:none|null|nan|true|false)|<NA>|(np\.\w+|Decimal|UUID)\([^()]*\))"
 )
-_ELEMENTS = rf"[\s\[(]*{_LITERAL}\s*,[\s\S]*"  # The first element decides, whatever the others are.
+# The first element decides, unless text follows a closing bracket, as in `(1, 2, 3) Go (Live)`.
+_ELEMENTS = rf"""[\s\[(]*{_LITERAL}\s*,({QUOTED_TEXT}|[^)\]}}'"]|[)\]}}][\s)\]}}]*[,(\[])*([)\]}}][\s)\]}}]*)?"""
 _PRINTED_TUPLE = rf"^\({_ELEMENTS}\)$"
 _PYTHON_COLLECTION = rf"{_LIST}|{_PRINTED_LIST}|{_PRINTED_TUPLE}|^\[{_ELEMENTS}\]$|^\{{{_ELEMENTS}\}}$"
 _LIST_OR_NAME = r"^(\[-?\d*\]|\(\))$"

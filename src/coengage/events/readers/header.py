@@ -4,6 +4,7 @@ import csv
 import difflib
 import itertools
 import re
+import statistics
 import warnings
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -170,13 +171,20 @@ def _is_plausible_separator(other: str, line: str, separator: str, names: list[s
         return line.count(other) + 1 >= len(names)
     # Text IDs often have spaces, as in `ana,Gas stove`, which would give the user `ana,Gas`.
     cells = line.split()
-    has_plain_ids = not any(separator in cell for name, cell in zip(names, cells, strict=False) if name in id_names)
-    return 1 < len(names) <= len(cells) and (has_plain_ids or cells[0].isdigit())
+    has_plain_ids = not any(separator in cell for cell in cells[: max(map(names.index, id_names), default=0) + 1])
+    return 1 < len(names) <= len(cells) and separator not in cells and (has_plain_ids or cells[0].isdigit())
+
+
+def _may_be_space_separated(lines: list[str]) -> bool:
+    """Return whether most `lines` start with a number or have the same number of words, unlike titles and names."""
+    rows = [line.split() for line in lines]
+    usual_length = statistics.mode(map(len, rows)) if rows else 0
+    return _is_majority([row[0].isdigit() for row in rows]) or _is_majority([len(row) == usual_length for row in rows])
 
 
 def _reject_separators_in_ids(lines: list[str], separator: str, names: list[str], id_names: list[str]) -> None:
     """Raise if `separator` may be part of a value, as the decimal comma of `1;2;4,5` is."""
-    lines = [re.sub(r'"[^"]*"', "", line) for line in lines if _has_values(line)]
+    lines = [re.sub(r'"[^"]*"', "_", line) for line in lines if _has_values(line)]
     rows = [split_line(line, separator) for line in lines]
     id_indexes = list(map(names.index, id_names))
     for other in SEPARATORS:
@@ -187,7 +195,7 @@ def _reject_separators_in_ids(lines: list[str], separator: str, names: list[str]
             and any(other in cell for index, cell in enumerate(row) if index in indexes)
             for line, row in zip(lines, rows, strict=True)
         ]
-        if _is_majority(matches):
+        if _is_majority(matches) and (other != " " or _may_be_space_separated(lines)):
             raise InvalidInputError(
                 f"either {separator!r} or {other!r} may separate the columns; "
                 f"set {describe_option('separator')}, and name every column in {describe_option('columns')}"
