@@ -131,3 +131,26 @@ def test_copy_does_not_start_with_the_linked_files_of_its_original(tmp_path, con
     assert "was copied from" in run_linked_node(tmp_path / "copy")
     assert run_linked_node((tmp_path / "original").rename(tmp_path / "moved")) is None
     assert "another copy" in run_linked_node(tmp_path / "copy")
+
+
+def test_clone_of_another_nodes_disk_starts_only_with_its_own_linked_files(tmp_path):
+    (claim_path := tmp_path / "volume/claim").parent.mkdir()
+    (link := tmp_path / "cluster/storage-1/files").parent.mkdir(parents=True)
+    link.symlink_to(claim_path.parent)
+    with StorageCluster(tmp_path / "cluster") as cluster:
+        wait_until(claim_path.exists, "the claim", 60)
+        save_disk(cluster, 1)
+        cluster.kill_node(2)
+        shutil.rmtree(directory := cluster.get_data_directory(2))
+        link.parent.with_suffix(".old").rename(directory)
+        cluster.start_node(2)
+        assert cluster.nodes[2].process.wait(120) == 1
+        assert cluster.count_log_entries("was copied from", [2])
+        (directory / "files").unlink()
+        (directory / "files").symlink_to(own_directory := tmp_path / "own")
+        own_directory.mkdir()
+        (own_directory / "claim").write_bytes(content := claim_path.read_bytes())
+        cluster.kill_node(2)
+        cluster.start_node(2)
+        cluster.wait_until_ready()
+        wait_until(lambda: (own_directory / "claim").read_bytes() != content, "a new claim", 60)

@@ -15,7 +15,7 @@ from coengage.config import Config, load_config
 from coengage.core.directory_owner import is_locked_by_other_process
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.etcd.client import EtcdClient
-from coengage.log.archive.store import has_stalled_calls
+from coengage.log.archive.store import has_running_calls
 from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.verification import ReportProgress, describe_losses, verify_backup
 from coengage.log.restore_state import read_restored_publication
@@ -95,13 +95,15 @@ def command(
         print_verification(destination, as_json)
         return
     config = load_cluster_config(data_directory, config_path)
+    exit_code = 1
     with show_progress("Copying the log") as report_progress:
         try:
             published_time_ms = asyncio.run(_read_published_time(config))
             manifest = asyncio.run(back_up_log(config, destination, report_progress, published_time_ms))
+            exit_code = 0
         finally:
-            if has_stalled_calls():  # After a failure, an orderly exit would wait for a stalled archive.
-                forced_exit = threading.Timer(_EXIT_TIMEOUT, os._exit, [1])
+            if has_running_calls():  # An orderly exit would wait for a stalled archive.
+                forced_exit = threading.Timer(_EXIT_TIMEOUT, os._exit, [exit_code])
                 forced_exit.daemon = True
                 forced_exit.start()
     if as_json:

@@ -54,10 +54,11 @@ async def check_directory_claim(etcd: EtcdClient, directory: Path, name: str) ->
 
 async def _is_foreign(etcd: EtcdClient, claim: _DirectoryClaim, content: bytes, name: str) -> bool:
     reads = [Range(prefix, prefix=True) for prefix in (f"{_CLAIMS_PREFIX}{name}/", RECOVERIES_PREFIX)]
-    result = await etcd.txn([], reads)
-    values = {item.key: item.value for item in result.ranges[0].items}
+    result = await etcd.txn([], [*reads, Range(claim.key)])  # The directory may have had another `name`.
+    starts, recoveries, claimed = result.ranges
+    values = {item.key: item.value for item in (*starts.items, *claimed.items)}
     start_revision, recovery_revision = (
-        max((item.mod_revision for item in read.items), default=0) for read in result.ranges
+        max((item.mod_revision for item in read.items), default=0) for read in (starts, recoveries)
     )
     if recovery_revision > start_revision or content in values.values():
         return False

@@ -129,6 +129,8 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
     if owner and owner.storage_nodes:
         check_storage_list(config, owner.storage_nodes, f"node.data_directory={directory}")
         if owner.storage_index != own_index:
+            for path in list_original_directories(directory, owner.identity, owner.storage_index):
+                check_unshared_files(config, Path(path))
             logger.error(
                 "the data directory belongs to another storage node: waiting for a majority of the others",
                 owner=owner.storage_nodes[owner.storage_index or 0],

@@ -149,9 +149,9 @@ class Archive:
             result.cancel()
 
 
-def has_stalled_calls() -> bool:
-    """An orderly exit of the process would wait for them."""
-    return any(read_clock() > deadline for deadline in _running_deadlines.copy().values())
+def has_running_calls() -> bool:
+    """An orderly exit of the process would wait for them, also after their callers' timeouts."""
+    return bool(_running_deadlines)
 
 
 def _is_overdue(call: object) -> bool:
