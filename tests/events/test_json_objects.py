@@ -87,7 +87,8 @@ def test_nested_object_of_a_malformed_multiline_object_is_no_row(tmp_path, monke
     for index in range(1, len(text)):
         for malformed_text in text[:index], text[:index] + text[index + 1 :]:
             with contextlib.suppress(InvalidInputError):
-                assert ("9", "8") not in read_with_skipped_count(tmp_path, f"{text}\n{malformed_text}\n{text}\n")[0]
+                pairs, skipped_count = read_with_skipped_count(tmp_path, f"{text}\n{malformed_text}\n{text}\n")
+                assert pairs == [PAIR] * (2 if skipped_count else 3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs5-3: it equals a truncated line and a valid row")
