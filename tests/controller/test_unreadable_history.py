@@ -1,5 +1,6 @@
 """The controller reaches the archive, but the workers can't read its segments."""
 
+import contextlib
 from dataclasses import replace
 from unittest.mock import Mock
 
@@ -8,14 +9,15 @@ import pyarrow as pa
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.log.retractions import EventRange
+from coengage.log.records import RecordType
+from coengage.log.retractions import EventRange, Retraction, exclude_retracted_segments
 from coengage.publication.progress import BuildError
 from tests.controller.test_aggregates import Builder, append_day
 from tests.controller.test_event_copies import create_config
 from tests.controller.test_unused_types import append_impressions
 from tests.controller.test_unused_types import create_config as create_impression_config
 from tests.support.graph_reference import ACKNOWLEDGED_AT, create_topic_events
-from tests.support.memory_log import MemoryCut, MemoryLog
+from tests.support.memory_log import MemoryCut, MemoryLog, describe_segment
 
 
 def test_only_new_events_publish_a_graph_without_most_rows(tmp_path, monkeypatch):
@@ -98,3 +100,57 @@ def test_retraction_that_keeps_most_events_does_not_wait_for_unreadable_copies(t
     fail_first_segment(monkeypatch)
     builder.update_aggregates(config, now_ms, is_overdue=True)
     assert builder.aggregates.event_count == event_count - 100
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_retraction_does_not_wait_for_unreadable_rows_that_are_retracted(tmp_path, monkeypatch, is_undone):
+    builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100_000)
+    append_day(log, 0)
+    builder.update_aggregates(config, now_ms := append_day(log, 1, event_count=100))
+    log.retract_events(EventRange(1, 1))
+    if is_undone:
+        log.retract_events(EventRange(1, 1), is_undo=True)
+    fail_first_segment(monkeypatch)
+    with pytest.raises(BuildError, match="cannot read most rows") if is_undone else contextlib.nullcontext():
+        builder.update_aggregates(config, now_ms, is_overdue=True)
+        assert builder.aggregates.event_count == 100
+
+
+@pytest.mark.parametrize("bound", ["first_offset", "start_time"])
+def test_reread_without_time_skips_retracted_segments_to_keep_events(tmp_path, bound):
+    builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100)
+    times = [append_day(log, day, event_count=100) for day in range(8)]
+    builder.update_aggregates(config, times[-1])
+    log.retract_events(EventRange(**{bound: 2 if bound == "first_offset" else list(log.tables)[1].acknowledged_at}))
+    builder.update_aggregates(config, times[-1], has_time=lambda: False)
+    assert builder.aggregates.used_event_count == 100
+    assert builder.aggregates.unread_offset == 7
+    assert {segment.last_offset for segment, _ in log.reads} == {1, 8}
+    events = builder.read_graph_events()
+    builder.update_aggregates(config, times[-1])
+    assert builder.aggregates.unread_offset == 0
+    assert builder.read_graph_events() == events
+
+
+@pytest.mark.parametrize(
+    ("events", "expected_offsets"),
+    [
+        (EventRange(11, 30), [10]),
+        (EventRange(12, 29), [10, 20, 30]),
+        (EventRange(start_time=100), [10]),
+        (EventRange(start_time=101), [10, 20]),
+        (EventRange(end_time=200), [20, 30]),
+        (EventRange(backfill_only=True), [20]),
+    ],
+)
+def test_only_wholly_retracted_segments_are_excluded(events, expected_offsets):
+    segments = [
+        msgspec.structs.replace(
+            describe_segment(RecordType.EVENT, 1, 10 * offset, offset),
+            first_offset=offset - 9,
+            holds_live_events=offset == 20,
+        )
+        for offset in (10, 20, 30)
+    ]
+    remaining = exclude_retracted_segments(segments, [Retraction(events, False, 31, 0)])
+    assert [segment.last_offset for segment in remaining] == expected_offsets

@@ -37,6 +37,14 @@ class EventRange(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
             and segment.acknowledged_at >= self.start_time
         ]
 
+    def covers_segment(self, segment: Segment, first_time_ms: int) -> bool:
+        """Return whether all events of `segment` match, if none was acknowledged before `first_time_ms`."""
+        return (
+            self.first_offset <= segment.first_offset <= segment.last_offset <= self.last_offset
+            and self.start_time <= first_time_ms <= segment.acknowledged_at < self.end_time
+            and not (self.backfill_only and segment.holds_live_events)
+        )
+
     def match_events(self, events: pa.Table) -> NDArray[np.bool_]:
         offsets, times = events["offset"].to_numpy(), events["acknowledged_at"].to_numpy()
         is_match = (offsets >= self.first_offset) & (offsets <= self.last_offset)
@@ -96,6 +104,27 @@ def may_retract_cut(
         if retraction.offset > log_offset and not retraction.is_undo
         if (events := retraction.events.limit_offsets(log_offset)).first_offset <= log_offset
     )
+
+
+def exclude_retracted_segments(segments: Sequence[Segment], retractions: Sequence[Retraction]) -> list[Segment]:
+    """Omit the `segments` that one retraction covers wholly. That is an estimate, and must not filter events.
+
+    A descriptor has only its latest time, so the earliest time of several commits is taken from the previous segment.
+    """
+    remaining, previous_time_ms = [], 0
+    for segment in segments:
+        is_retracted, first_time_ms = False, segment.acknowledged_at
+        if segment.first_offset < segment.last_offset:
+            first_time_ms = min(first_time_ms, previous_time_ms)
+        for retraction in retractions:
+            if retraction.is_undo:
+                is_retracted &= not retraction.events.select_segments([segment])
+            else:
+                is_retracted |= retraction.events.covers_segment(segment, first_time_ms)
+        if not is_retracted:
+            remaining.append(segment)
+        previous_time_ms = segment.acknowledged_at
+    return remaining
 
 
 def remove_retracted(events: pa.Table, retractions: Sequence[Retraction]) -> pa.Table:

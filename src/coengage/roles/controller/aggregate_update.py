@@ -1,5 +1,7 @@
 """Brings the stored aggregates up to a log cut, and decides which segments that reads. See docs/history.md."""
 
+import contextlib
+import itertools
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 
@@ -20,11 +22,12 @@ from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import RowTotals
 from coengage.events.checksum import format_checksum
 from coengage.log.cut import LogCut
-from coengage.log.retractions import may_retract_cut
+from coengage.log.retractions import exclude_retracted_segments, may_retract_cut
 from coengage.log.segment import Segment
 from coengage.publication.progress import BuildError
 
 _ROW_BYTES = 24  # Of a segment's `decoded_size`, without the IDs: a packed record, and a value or a block's header.
+_MAX_EXTRA_ROUNDS = 2  # The first may have only a boundary segment of a retraction.
 
 logger = structlog.get_logger(__name__)
 
@@ -145,7 +148,18 @@ def update_aggregates(
                         raise
                     read_counts.update(dict.fromkeys(segments, 0))
             if not has_time():
+                read_unretracted_segments([other for other in unread_segments if other.last_offset <= unread_offset])
                 return
+
+    def read_unretracted_segments(segments: list[Segment]) -> None:
+        """If the rounds so far had no used event, merge older ones out of order. They stay marked as unread."""
+        if merger.aggregates.used_event_count:
+            return
+        rounds = _split_rounds(exclude_retracted_segments(segments, cut.retractions), event_budget)
+        for round_segments in itertools.islice(rounds, _MAX_EXTRA_ROUNDS):
+            if round_segments and not merger.aggregates.used_event_count:
+                with contextlib.suppress(BuildError):  # A later build reports it, at this round's regular turn.
+                    merge_segments(round_segments, 0, merger.aggregates.unread_offset)
 
     def accept_failure(error: BuildError, unread_offset: int) -> int:
         has_deletions = any(segment.last_offset > published_offset for segment in cut.deletion_segments)
@@ -165,7 +179,9 @@ def update_aggregates(
     merger.aggregates = replace(merger.aggregates, log_offset=cut.log_offset, rank_version=RANK_VERSION)
     read_old_segments()
     stored = merger.aggregates
-    unreadable_count = sum(segment.row_count - row_count for segment, row_count in read_counts.items())
+    unreadable_counts = {segment: segment.row_count - row_count for segment, row_count in read_counts.items()}
+    needed = exclude_retracted_segments(cut.event_segments, cut.retractions) if any(unreadable_counts.values()) else ()
+    unreadable_count = sum(unreadable_counts.get(segment, 0) for segment in needed)
     # As in an outage of the archive, only new events justify a graph that may have lost most events to unreadable rows.
     used_count = stored.used_event_count
     is_halved = previous is None or previous.used_event_count > 2 * used_count
