@@ -16,7 +16,7 @@ from coengage.publication.store import SnapshotReader, encode_aggregates, read_a
 from coengage.roles.controller.published_window import infer_after_offset
 from tests.controller.test_aggregates import Builder, append_day
 from tests.controller.test_event_copies import create_config
-from tests.controller.test_removal_builds import SMALL_CLUSTER, create_events
+from tests.controller.test_removal_builds import SMALL_CLUSTER, create_events, restart_controller
 from tests.support.cluster import LocalCluster
 from tests.support.memory_log import MemoryCut, MemoryLog
 from tests.support.publication_simulation import create_graph
@@ -86,16 +86,27 @@ def test_inferred_window_has_the_offsets_that_the_graph_has_read(
     assert infer_after_offset(graphs) == expected
 
 
-def test_retraction_after_an_upgrade_keeps_the_served_events(cluster):
-    async def clear_after_offset():
-        async with EtcdClient(cluster.config) as etcd:
-            await (reader := SnapshotReader(etcd, 60)).read_snapshot()
-            graph = reader.snapshot.publication.current.graph
-            stored = await read_aggregates(etcd, graph.build_id)
-            stored = replace(stored, rule=replace(stored.rule, after_offset=None))
-            await etcd.txn([], encode_aggregates(graph.build_id, stored), idempotent=True, timeout=60)
+async def clear_after_offset(config):
+    async with EtcdClient(config) as etcd:
+        await (reader := SnapshotReader(etcd, 60)).read_snapshot()
+        graph = reader.snapshot.publication.current.graph
+        stored = await read_aggregates(etcd, graph.build_id)
+        stored = replace(stored, rule=replace(stored.rule, after_offset=None))
+        await etcd.txn([], encode_aggregates(graph.build_id, stored), idempotent=True, timeout=60)
 
-    asyncio.run(clear_after_offset())
+
+def test_retraction_after_an_upgrade_keeps_the_served_events(cluster):
+    asyncio.run(clear_after_offset(cluster.config))
     with Client(cluster.url) as client:
         client.retract_events(first_offset=client.get_status()["log_offset"])  # Causes a reread, but covers no event.
         assert client.build()["event_count"] == 2
+
+
+def test_retention_after_an_upgrade_keeps_only_the_newest_graphs_window(cluster):
+    with Client(cluster.url) as client:
+        client.send_events(create_events("bo"), backfill=True)
+        assert client.build()["event_count"] == 2
+        asyncio.run(clear_after_offset(cluster.config))
+        restart_controller(cluster, log={"retention": "20s"}, serving={"pool_window": "20s"})
+        wait_until(lambda: not cluster.run_command("export-user", "ana")["events"], "the effect of log.retention", 120)
+        assert len(cluster.run_command("export-user", "bo")["events"]) == 2

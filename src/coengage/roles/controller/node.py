@@ -13,11 +13,11 @@ from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration, list_nodes
 from coengage.log.maintenance.schedule import run_maintenance
-from coengage.publication.store import read_aggregates
 from coengage.roles.controller.build_runner import BuildRunner
 from coengage.roles.controller.graph_file_monitor import GraphFileMonitor
 from coengage.roles.controller.job_scheduler import JobScheduler
 from coengage.roles.controller.leadership import RENEWAL_INTERVAL, Leadership, LeadershipLostError, acquire_leadership
+from coengage.roles.controller.published_window import read_published_aggregates
 from coengage.roles.controller.retraction_check import is_cut_retracted
 from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.cluster_clock import ClusterClock
@@ -56,9 +56,8 @@ async def _run_term(config: Config, leadership: Leadership, files: FileClient) -
         graphs = switch_driver.get_published_graphs() if switch_driver.history_complete else []
         return min((graph.log_offset for graph in graphs), default=0)
 
-    async def read_published_aggregates() -> StoredAggregates | None:
-        graphs = switch_driver.get_published_graphs()
-        return await read_aggregates(leadership.etcd, graphs[-1].build_id) if graphs else None
+    async def read_newest_aggregates() -> StoredAggregates | None:
+        return await read_published_aggregates(leadership.etcd, switch_driver.get_published_graphs())
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leadership.renew_lease())
@@ -70,7 +69,7 @@ async def _run_term(config: Config, leadership: Leadership, files: FileClient) -
                 files,
                 leadership.leader_condition,
                 get_retained_offset,
-                read_published_aggregates,
+                read_newest_aggregates,
                 GraphFileMonitor(leadership.etcd, files, switch_driver.get_kept_graphs).has_graphs_before,
             )
         )

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
-from coengage.core.aggregates import RetentionRule
+from coengage.core.aggregates import RetentionRule, StoredAggregates
 from coengage.etcd.client import EtcdClient
 from coengage.publication.records import GraphSummary
 from coengage.publication.store import read_aggregates
@@ -18,8 +18,15 @@ def infer_after_offset(graphs: Sequence[GraphSummary]) -> int:
     return max(offsets, default=0)
 
 
+async def read_published_aggregates(etcd: EtcdClient, graphs: Sequence[GraphSummary]) -> StoredAggregates | None:
+    """Return the aggregates of the last of `graphs`, with a `rule.after_offset`."""
+    stored = await read_aggregates(etcd, graphs[-1].build_id) if graphs else None
+    if stored is None or stored.rule.after_offset is not None:
+        return stored
+    return replace(stored, rule=replace(stored.rule, after_offset=infer_after_offset(graphs)))
+
+
 async def read_published_rule(etcd: EtcdClient, graphs: Sequence[GraphSummary]) -> RetentionRule:
     """Return the rule of the last of `graphs`, with an `after_offset`."""
-    stored = await read_aggregates(etcd, graphs[-1].build_id)
-    rule = stored.rule if stored else RetentionRule(graphs[-1].cut_time_ms, {})
-    return rule if rule.after_offset is not None else replace(rule, after_offset=infer_after_offset(graphs))
+    stored = await read_published_aggregates(etcd, graphs)
+    return stored.rule if stored else RetentionRule(graphs[-1].cut_time_ms, {}, after_offset=infer_after_offset(graphs))
