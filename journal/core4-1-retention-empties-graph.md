@@ -21,6 +21,10 @@ has deleted. If `build.history_window` was set or lowered since that graph's bui
 But the aggregates hold the same events for as long, and retention was promised to delete nothing that a build needs. With a running feed,
 an event leaves at most one build interval later. With `log.retention`, each maintenance pass also reads the aggregates' description from etcd (not timed).
 
+**Review.** That changes release 0.5.0's description of the setting, which was that events outside `build.history_window` are deleted. During a pause, that
+conflicts with deleting nothing that a build needs, and by the proof above no fix keeps both. In a run of 0.5.0, the events between its two last cuts also stayed
+beyond the retention, and its graph keeps serving the others. So the earlier deletion removed no event from the cluster, but emptied the graph. The fix stays.
+
 **Test.** `test_retention_keeps_the_served_events_until_a_graph_replaces_them` in tests/controller/test_removal_builds.py, and
 tests/archive/test_retention_timing.py. The former replaces the expected failure, which waited for the deletion that is now prevented.
 `test_deletion_keeps_the_served_events_that_retention_has_deleted` now causes that deletion by lowering the window temporarily.

@@ -14,8 +14,8 @@ are copies, or beyond the event budget.
 **Same cause.** A review suspected that new events of weight 0 justify an empty graph during an outage of the archive, and a test confirmed it.
 So did any new segment beside a surviving part of the aggregates. The merge now reports whether a new row with a positive weight passed its filter.
 
-**Cost.** A removal of most events waits for the repair or a new event if more rows are unreadable than events remain, even if it covers
-those rows too. Each merge makes one more pass over the types of its new entries.
+**Cost.** A removal of most events waits for the repair or a new event if more rows are unreadable than events remain, unless their
+segments are [wholly retracted](graphs7-2-retracted-damage-blocks-a-retraction.md). Each merge makes one more pass over the types of its new entries.
 
 **Test.** `test_retraction_of_most_rows_publishes_no_empty_graph_while_the_others_are_unreadable` in tests/controller/test_empty_graphs.py,
 and tests/controller/test_unreadable_history.py.

@@ -19,6 +19,7 @@ import psutil
 from benchmarks.support.cluster_setup import list_processes
 from coengage import Client
 from coengage.transport.addresses import get_etcd_url
+from coengage.transport.security import create_tls_context, get_tls_files
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import check_requests, generate_group_events, repeat_in_threads
 
@@ -48,7 +49,8 @@ def measure_resources(cluster):
                     role = "etcd" if "etcd" in Path(directory).parts else node["role"]
                     usage[f"{role} disk MB"] += Path(directory, name).stat().st_size / 1e6
     etcd_url = get_etcd_url(cluster.config, cluster.config.cluster.storage_nodes[0])
-    metrics = httpx.get(f"{etcd_url}/metrics", trust_env=False).text
+    context = create_tls_context(get_tls_files(cluster.config), is_server=False)
+    metrics = httpx.get(f"{etcd_url}/metrics", verify=context, trust_env=False).text
     for name, metric, unit in [("keys", "keys_total", 1), ("database MB", "db_total_size_in_bytes", 1e6)]:
         usage[f"etcd {name}"] = float(re.search(rf"^etcd\w+_mvcc_{metric} (\S+)", metrics, re.MULTILINE)[1]) / unit
     return usage

@@ -57,7 +57,7 @@ class EventsConfig(Section):
 
 class LogConfig(Section):
     retention: Duration | None = None
-    """Age, in acknowledgement time, after which events outside build.history_window are deleted. Never if unset."""
+    """Acknowledgement age after which events before the newest graph's history window are deleted. Never if unset."""
     erasure_period: Duration = 14 * 86400.0
     """Time of one pass that erases deleted users' events from the log. A deletion waits for at most two passes."""
     commit_interval: Duration = 0.2
