@@ -339,6 +339,25 @@ async def test_large_backfill_batch_is_hedged_only_if_probes_fail(
     assert count_requests(servers) == expected_count
 
 
+@pytest.mark.parametrize(
+    ("fault", "health_delay", "hedge_factor", "expected_count"),
+    [(4.0, 0, 1000, 1), ("hang", 1000, 1000, 2), ("hang", 0, 1, 2)],
+    ids=["slow link", "paused server", "stalled write"],
+)
+async def test_large_live_batch_is_hedged_later_while_probes_succeed(
+    servers, monkeypatch, fault, health_delay, hedge_factor, expected_count
+):
+    monkeypatch.setattr("coengage.client.async_client.WRITE_HEDGE_SECONDS", 3)
+    monkeypatch.setattr("coengage.client.async_client.RESPONSIVE_HEDGE_FACTOR", hedge_factor, raising=False)
+    monkeypatch.setattr("coengage.client.async_client.MIN_BULK_BYTES", 0)
+    share_faults(servers, [fault])
+    for server in servers:
+        server.health_delay = health_delay
+    async with AsyncClient([server.url for server in servers], timeout=60) as client:
+        assert (await client.send_events([EVENT | {"timestamp": "2026-01-01T00:00:00Z"}])).accepted == 1
+    assert count_requests(servers) == expected_count
+
+
 async def test_writes_stop_hedging_when_all_servers_are_slow(servers, monkeypatch):
     monkeypatch.setattr("coengage.client.async_client.WRITE_HEDGE_SECONDS", 0.02)
     share_faults(servers, ["slow"] * 1000)

@@ -1,6 +1,7 @@
 """Every call of a client ends, from any thread, process or event loop. The server is a stub."""
 
 import asyncio
+import copy
 import itertools
 import json
 import socket
@@ -15,8 +16,10 @@ from urllib.parse import parse_qs, urlsplit
 import psutil
 import pyarrow as pa
 import pytest
+from click.testing import CliRunner
 
 from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
+from coengage.cli import recommend_all
 from coengage.cli.import_events import run_import
 from coengage.client.blocking_client import get_background_loop
 from coengage.core.results import ImportProgress
@@ -54,6 +57,44 @@ for interrupted_index in range(150):
     except KeyboardInterrupt:
         pass
 print(client.hide_items("tent").accepted)
+"""
+CALLS_DURING_SHUTDOWN = """
+import sys
+from coengage import Client, CoengageError
+
+def generate_statuses():
+    with Client(sys.argv[1], timeout=60) as client:
+        try:
+            yield client.get_status()
+        finally:
+            try:
+                client.get_status()
+            except CoengageError:
+                print(1, flush=True)
+
+next(statuses := generate_statuses())
+"""
+FAILED_THREAD_START = """
+import contextlib, sys
+from unittest import mock
+from coengage import Client
+
+client = Client(sys.argv[1], timeout=60)
+with mock.patch("threading.Thread.start", side_effect=RuntimeError), contextlib.suppress(RuntimeError):
+    client.get_status()
+print(client.hide_items("tent").accepted)
+"""
+CHILD_RETURNS_FROM_CALLBACK = """
+import os, signal, sys
+from coengage import Client, CoengageError
+
+def fork_child(_progress):
+    os.wait() if os.fork() else signal.alarm(60)
+
+try:
+    Client(sys.argv[1], timeout=60).send_events({"user_id": "ana", "item_id": "tent"}, on_progress=fork_child)
+except CoengageError:
+    print(1)
 """
 READ_AFTER_CHILD = """
 import os, sys
@@ -311,3 +352,38 @@ def test_unusable_ca_file_is_invalid_input(tmp_path, content):
 def test_interruption_at_any_instruction_blocks_no_later_call(server):
     command = [sys.executable, "-c", INTERRUPTED_CALLS, server.url]
     assert subprocess.run(command, stdout=subprocess.PIPE, timeout=90).stdout == b"1\n"
+
+
+@pytest.mark.parametrize(
+    "program",
+    [CALLS_DURING_SHUTDOWN, FAILED_THREAD_START, CHILD_RETURNS_FROM_CALLBACK],
+    ids=["shutdown", "failed start", "fork in callback"],
+)
+def test_call_without_a_background_thread_ends(server, program):
+    result = subprocess.run([sys.executable, "-c", program, server.url], stdout=subprocess.PIPE, timeout=90)
+    assert (result.returncode, result.stdout) == (0, b"1\n")
+
+
+def test_deep_copies_of_clients_work(server, client):
+    copies = copy.deepcopy([client, AsyncClient(server.url, timeout=60)])
+    assert copies[0].hide_items("tent").accepted == asyncio.run(copies[1].hide_items("tent")).accepted == 1
+    asyncio.run(copies[1].close())
+
+
+def test_dict_by_id_gives_its_keys_whatever_its_values(server, client):
+    server.on_request, requests = lambda _path, body, _result: requests.append(json.loads(body)), []
+    client.explain("ana", exclude_items={"tent": pa.table({"a": [1]}), "stove": (unused_values := iter([1]))})
+    assert requests[0]["exclude_items"] == ["tent", "stove"]
+    assert list(unused_values) == [1]
+
+
+def test_recommend_all_outlasts_the_default_timeout(server, monkeypatch, tmp_path):
+    def explain_slowly(client, _include_deleted):
+        client.explain("ana")
+        raise CoengageError("the response arrived")
+
+    monkeypatch.setitem(Client.__init__.__kwdefaults__, "timeout", 0.01)
+    monkeypatch.setattr(recommend_all, "fetch_manifest", explain_slowly)
+    server.on_request = lambda *_: time.sleep(0.1)
+    result = CliRunner().invoke(recommend_all.command, [str(tmp_path / "output"), "--url", server.url])
+    assert str(result.exception) == "the response arrived"

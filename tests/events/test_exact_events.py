@@ -1,6 +1,7 @@
 """Events are saved as the input has them, or refused, wherever the chunks end."""
 
 import bz2
+import datetime
 import json
 import tarfile
 import time
@@ -175,6 +176,16 @@ def test_both_clients_send_the_same_value(value):
     body = json.dumps(list(map(convert_event, records))).encode()
     expected = [EVENT | {"value": 19.5}, EVENT | {"value": None}]
     assert decode_events(body, JSON_MEDIA_TYPE, None, 0).to_pylist() == read_events(records) == expected
+
+
+@pytest.mark.parametrize("key", ["user_id", "userId"])
+@pytest.mark.parametrize("value", [np.True_, datetime.date(2026, 1, 1), datetime.timedelta(seconds=3)], ids=repr)
+def test_both_clients_refuse_the_same_ids(key, value):
+    record = {key: value, "item_id": "tent"}
+    with pytest.raises(InvalidEventError, match="user_id"):
+        read_events([record])
+    with pytest.raises(InvalidEventError, match="user_id"):
+        decode_events(json.dumps([convert_event(record)]).encode(), JSON_MEDIA_TYPE, None, 0)
 
 
 def test_second_arrow_stream_refuses_the_body():

@@ -17,7 +17,7 @@ config_option = click.option(
 )
 
 
-def pass_client(callback: Callback) -> Callback:
+def pass_client(callback: Callback, **client_options: Any) -> Callback:
     """Add the connection options, and pass `callback` a `client`."""
 
     @click.option(
@@ -38,7 +38,7 @@ def pass_client(callback: Callback) -> Callback:
     )
     @functools.wraps(callback)
     def call_with_client(url: str, api_key: str | None, ca_file: str | None, **parameters: Any) -> None:
-        with coengage.Client(url.split(","), api_key=api_key, ca_file=ca_file) as client:
+        with coengage.Client(url.split(","), api_key=api_key, ca_file=ca_file, **client_options) as client:
             callback(client=client, **parameters)
 
     return call_with_client

@@ -1,5 +1,6 @@
 """`coengage recommend-all`."""
 
+import functools
 import tempfile
 from pathlib import Path
 from typing import Any
@@ -17,6 +18,8 @@ from coengage.client.blocking_client import Client
 from coengage.core.result_tables import CHUNK_ROW_COUNT, RECOMMENDATION_SCHEMA
 from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT
 
+TIMEOUT_SECONDS = 120.0  # The concurrent responses share it. They take about 10 MB, or 25 MB with MAX_COUNT.
+
 
 @click.command()
 @click.argument("output_path", type=click.Path(dir_okay=False, path_type=Path))
@@ -27,7 +30,7 @@ from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT
 @click.option("--include-deleted", is_flag=True, help="Run even if users were deleted since the build, and list them.")
 @add_filter_options
 @json_option
-@pass_client
+@functools.partial(pass_client, timeout=TIMEOUT_SECONDS)
 def command(
     client: Client, output_path: Path, count: int | None, include_deleted: bool, as_json: bool, **options: Any
 ) -> None:

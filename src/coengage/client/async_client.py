@@ -15,7 +15,7 @@ from urllib.parse import quote
 import msgspec
 
 from coengage.client.connection import Endpoint, Request
-from coengage.client.failover import EndpointPool, get_body
+from coengage.client.failover import RESPONSIVE_HEDGE_FACTOR, SILENT_PROBE_INTERVALS, EndpointPool, get_body
 from coengage.client.json_events import send_json_events, send_json_rows
 from coengage.client.json_records import convert_item
 from coengage.client.routing import ShardRouter
@@ -136,6 +136,10 @@ class AsyncClient:
         self._median_read_seconds = READ_HEDGE_SECONDS / READ_HEDGE_FACTOR
         self._median_write_seconds = WRITE_HEDGE_SECONDS / 3
 
+    def __deepcopy__(self, _memo: object) -> Self:
+        """Copies share the connections, the highest version and the order of writes."""
+        return self
+
     async def __aenter__(self) -> Self:
         return self
 
@@ -243,6 +247,10 @@ class AsyncClient:
                 return (await self._pool.send(request, timeout, PROBE_INTERVAL_SECONDS, endpoint, started_at)).body
             # All servers share the log, so hedging while the log is slow only multiplies its load.
             hedge_delay = max(WRITE_HEDGE_SECONDS, 3 * self._median_write_seconds)
+            if len(request.body) >= MIN_BULK_BYTES:  # Probes tell a slow link, which a hedge would share, from a pause.
+                max_hedge_delay = max(hedge_delay, min(RESPONSIVE_HEDGE_FACTOR * hedge_delay, timeout / 2))
+                request = request._replace(is_bulk=True, max_hedge_delay=max_hedge_delay)
+                hedge_delay /= SILENT_PROBE_INTERVALS
             body, attempt = await self._pool.send(request, timeout, hedge_delay, endpoint, started_at)
             is_slower = time.monotonic() - attempt.started_at > self._median_write_seconds
             self._median_write_seconds *= 1.2 if is_slower else 1 / 1.2

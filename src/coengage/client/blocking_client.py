@@ -1,13 +1,15 @@
 """The blocking client."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import queue
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
 from coengage.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
 from coengage.client.threads import Job, caller_jobs
@@ -30,22 +32,29 @@ def _count_fork() -> None:
 os.register_at_fork(after_in_child=_count_fork)
 
 
+def _run_loop(loop: asyncio.AbstractEventLoop) -> None:
+    with contextlib.closing(loop):
+        loop.run_forever()
+
+
 def get_background_loop() -> asyncio.AbstractEventLoop:
     key = _fork_count << 32 | os.getpid()  # A server written in C may fork without Python's hooks.
     if key not in _loops:
         loop = asyncio.SelectorEventLoop()
-        if _loops.setdefault(key, loop) is loop:
-            threading.Thread(target=loop.run_forever, name=_THREAD_NAME, daemon=True).start()
-        else:
-            loop.close()
+        # The start can fail or be interrupted, so no other call gets the loop before it.
+        threading.Thread(target=_run_loop, args=[loop], name=_THREAD_NAME, daemon=True).start()
+        if _loops.setdefault(key, loop) is not loop:
+            loop.call_soon_threadsafe(loop.stop)
     return _loops[key]
 
 
-def _evaluate_iterables(value: Any) -> Any:
+def _evaluate_iterables(value: Any, name: str = "") -> Any:
     """Run a generator or a lazy query in the caller's thread, where it may block or use a client."""
     if isinstance(value, str | bytes | list | tuple) or not isinstance(value, Iterable):
         return value
     if isinstance(value, Mapping):
+        if name not in ("filter", "exclude_filter"):  # A dict by ID may hold any values.
+            return dict(value)
         return {
             key: child if isinstance(child, Mapping) else _evaluate_iterables(child) for key, child in value.items()
         }
@@ -76,6 +85,8 @@ def _run_in_background(create_coroutine: Callable[[], Coroutine[Any, Any, Result
         loop.call_soon_threadsafe(start_method)
         while job := jobs.get():
             job()
+            if loop is not get_background_loop():
+                raise CoengageError("a callback or an iterator forked, and only the parent process continues the call")
     except BaseException:
         if loop is get_background_loop():  # Otherwise a callback has forked, and this child lacks the loop's thread.
             loop.call_soon_threadsafe(cancel_method)
@@ -91,9 +102,13 @@ def make_blocking(
     def call_method(self: "Client", /, *arguments: Any, **keywords: Any) -> Result:
         if threading.current_thread().name == _THREAD_NAME:
             raise CoengageError("a Client can't be called on its own background thread, as by a finalizer")
+        if sys.is_finalizing():  # The background thread no longer runs.
+            if method is AsyncClient.close:
+                return cast(Result, None)
+            raise CoengageError("a Client can't be called during interpreter shutdown; use atexit instead of __del__")
         if not streams_input:
             arguments = tuple(map(_evaluate_iterables, arguments))
-            keywords = {name: _evaluate_iterables(value) for name, value in keywords.items()}
+            keywords = {name: _evaluate_iterables(value, name) for name, value in keywords.items()}
         return _run_in_background(lambda: method(self._client, *arguments, **keywords))
 
     return call_method
@@ -118,6 +133,10 @@ class Client:
         self._client = AsyncClient(endpoints, api_key=api_key, ca_file=ca_file, timeout=timeout)
         # The event loop references idle connections, so garbage collection alone would not close them.
         weakref.finalize(self, close_in_background, self._client).atexit = False
+
+    def __deepcopy__(self, _memo: object) -> Self:
+        """Copies share the connections, the highest version and the order of writes."""
+        return self
 
     def __enter__(self) -> Self:
         return self

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import encodings.idna  # noqa: F401  `getaddrinfo` would import it in a thread, which a fork may interrupt.
+import math
 import socket
 import ssl
 import struct
@@ -35,6 +36,7 @@ class Request(NamedTuple):
     is_bulk: bool = False  # It may take long on a healthy server, so it is hedged only if probes get no response.
     write_id: str = ""
     call_time_ms: int = 0
+    max_hedge_delay: float = math.inf  # With `is_bulk`, the seconds after which it is hedged although probes succeed.
 
 
 class Response(NamedTuple):

@@ -166,7 +166,7 @@ class EndpointPool:
                 if not next_attempt_at <= now < deadline:
                     continue
                 if attempts:
-                    next_attempt_at = get_hedge_time(next(reversed(attempts.values())), hedge_delay, request.is_bulk)
+                    next_attempt_at = get_hedge_time(next(reversed(attempts.values())), hedge_delay, request)
                     if now < next_attempt_at:
                         continue
                     for attempt in attempts.values():
@@ -213,13 +213,13 @@ class EndpointPool:
         return min(INITIAL_BACKOFF_SECONDS * 2 ** min(round_count, 10), MAX_BACKOFF_SECONDS) * random.uniform(0.25, 1)
 
 
-def get_hedge_time(attempt: Attempt, hedge_delay: float, is_bulk: bool) -> float:
+def get_hedge_time(attempt: Attempt, hedge_delay: float, request: Request) -> float:
     """Return a past time if `attempt` should be hedged now, or else the time of the next check."""
-    if is_bulk:
+    if request.is_bulk:
         timeout = SILENT_PROBE_INTERVALS * hedge_delay
         attempt.endpoint.send_probe(timeout)
         silent_since = max(attempt.started_at, attempt.endpoint.probe_answered_at)
-        return min(silent_since + timeout, time.monotonic() + hedge_delay)
+        return min(silent_since + timeout, time.monotonic() + hedge_delay, attempt.started_at + request.max_hedge_delay)
     silent_since = max(attempt.started_at, attempt.endpoint.received_at)
     return min(silent_since + hedge_delay, attempt.started_at + RESPONSIVE_HEDGE_FACTOR * hedge_delay)
 

@@ -7,29 +7,42 @@ from collections.abc import Mapping
 from typing import Any
 
 from coengage.core.errors import InvalidInputError
-from coengage.events.id_text import format_name, format_value, is_fractional, is_list, is_missing
+from coengage.events.id_text import (
+    format_name,
+    format_value,
+    is_fractional,
+    is_list,
+    is_missing,
+    is_time,
+    normalize_name,
+)
 
 _UNSUPPORTED: object = {}  # A server refuses an object in a field, naming the row, and ignores one elsewhere.
+_ID_NAMES = ("userid", "itemid")
 
 
 def convert_event(event: Mapping[Any, object]) -> dict[str, object]:
-    return {format_name(key): _convert_field(value) for key, value in event.items()}
+    return {format_name(key): _convert_field(key, value) for key, value in event.items()}
 
 
 def convert_item(item: Mapping[Any, object]) -> dict[str, object]:
     return {
-        format_name(key): _convert_field(value) if key == "item_id" else _convert_attribute(value)
+        format_name(key): _convert_field(key, value) if key == "item_id" else _convert_attribute(value)
         for key, value in item.items()
     }
 
 
-def _convert_field(value: Any) -> object:
+def _convert_field(key: object, value: Any) -> object:
     if is_missing(value):
         return None
     if isinstance(value, datetime.timedelta):
-        return value.total_seconds()
-    if type(value) in (bool, int):
+        return _UNSUPPORTED if normalize_name(key) in (*_ID_NAMES, "timestamp") else value.total_seconds()
+    if is_time(value) and normalize_name(key) in _ID_NAMES:
+        return _UNSUPPORTED
+    if type(value) is int:
         return value
+    if type(value).__name__ in ("bool", "bool_"):  # Of Python or NumPy.
+        return bool(value)
     if isinstance(value, float) and math.isfinite(value):
         return float(value)
     text = _convert_attribute(value)

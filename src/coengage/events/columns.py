@@ -7,17 +7,12 @@ from typing import Any
 import pyarrow as pa
 
 from coengage.core.errors import InvalidEventError, describe_option
-from coengage.events.id_text import format_name
+from coengage.events.id_text import format_name, normalize_name
 from coengage.events.read_options import IGNORED_COLUMN
 from coengage.events.schema import EVENT_FIELDS, ID_FIELDS, EventField
 
 LIST_SUFFIX = "[]"  # A flattened record has the key `a[]` if its fields `a.*` are those of a list's element.
-_IGNORED_CHARACTERS = re.compile(r":(token|float)(_seq)?$|[\W_]")  # RecBole's headers end with a type.
 _MAX_DURATION = 10**8  # TimestampParser infers no unit for a smaller number.
-
-
-def normalize_name(name: object) -> str:
-    return _IGNORED_CHARACTERS.sub("", format_name(name)).casefold()
 
 
 def _find_spellings(names: Sequence[Any], expected: str) -> list[Any]:

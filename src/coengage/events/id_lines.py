@@ -8,7 +8,7 @@ import re
 from collections.abc import Collection, Sequence
 
 from coengage.core.errors import InvalidInputError
-from coengage.events.columns import normalize_name
+from coengage.events.id_text import normalize_name
 from coengage.events.item_tables import read_items
 from coengage.events.read_options import ItemReadOptions
 from coengage.events.readers.header import MAX_TITLE_LINES, SEPARATORS, split_line

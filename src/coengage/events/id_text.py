@@ -4,6 +4,7 @@ import datetime
 import decimal
 import io
 import numbers
+import re
 import reprlib
 import uuid
 from collections.abc import Collection, Iterable, Mapping
@@ -14,6 +15,7 @@ from coengage.core.errors import InvalidInputError
 Id = str | int | uuid.UUID
 Value = Id | bool | float | decimal.Decimal | datetime.date
 _MAX_EXPONENT = 400  # Bounds the digits of a Decimal's text. That of a float is lower.
+_IGNORED_CHARACTERS = re.compile(r":(token|float)(_seq)?$|[\W_]")  # RecBole's headers end with a type.
 _REPR = reprlib.Repr()
 _REPR.maxstring = _REPR.maxother = 100
 
@@ -26,6 +28,10 @@ def describe_value(value: object) -> str:
 def format_name(name: object) -> str:
     """`str` gives the member's name for a (str, Enum), instead of its text."""
     return str.__str__(name) if isinstance(name, str) else str(name)
+
+
+def normalize_name(name: object) -> str:
+    return _IGNORED_CHARACTERS.sub("", format_name(name)).casefold()
 
 
 def format_id(value: object) -> str:

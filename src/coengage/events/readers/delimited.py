@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
 
 from coengage.core.errors import InvalidInputError, describe_option
-from coengage.events.columns import normalize_name
+from coengage.events.id_text import normalize_name
 from coengage.events.read_options import ItemReadOptions
 from coengage.events.readers.base import TEXT_BLOCK_SIZE, Chunk, ColumnSelector
 from coengage.events.readers.cell_ids import has_any_byte

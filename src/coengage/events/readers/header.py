@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from coengage.core.errors import InvalidInputError, describe_option
-from coengage.events.columns import normalize_name
+from coengage.events.id_text import normalize_name
 from coengage.events.readers.base import TIME_INDEX_NAME, ColumnSelector
 
 MAX_TITLE_LINES = 50
