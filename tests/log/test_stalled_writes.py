@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import pytest
 
@@ -18,6 +19,7 @@ from coengage.log.write.committer import encode_segment
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.writer import LogWriter, combine_batches
+from coengage.roles.server.app.event_routes import EventsQuery, send_events
 from tests.support.clocks import shift_clock
 from tests.support.event_log import ALL_SLOTS, FUTURE_MS
 
@@ -71,6 +73,30 @@ async def test_delayed_event_with_a_future_timestamp_does_not_restore_a_deleted_
         await log.writer.append_events(log.generate_events(1, "user", timestamp=FUTURE_MS), **options)
     await log.writer.append_events(log.generate_events(1, "other", timestamp=FUTURE_MS), **options)
     assert [row[0] for row in await log.read_all_rows()] == ["other"]
+
+
+@pytest.mark.parametrize(("decrease_ms", "is_saved"), [(100, True), (4000, False)])
+async def test_default_timestamp_is_no_future_one_after_a_synchronization(log, monkeypatch, decrease_ms, is_saved):
+    """The clock's upper bound falls by `decrease_ms` after the request was dated. A step back still conflicts."""
+
+    async def append_after_deletion(*arguments, **options):
+        monkeypatch.setattr(clock, "convert_time", convert_time)
+        await log.delete_user("user")
+        return await log.writer.append_events(*arguments, **options)
+
+    def convert_with_error(clock_time):
+        return (time := convert_time(clock_time))._replace(latest_ms=time.earliest_ms + decrease_ms)
+
+    clock = log.writer.clock
+    convert_time, received_at = clock.convert_time, read_clock() - 5
+    monkeypatch.setattr(clock, "convert_time", convert_with_error)
+    monkeypatch.setattr(log.writer._live_queue, "_max_batch_age", 120)
+    writer, body = Mock(clock=clock, append_events=append_after_deletion), b'[{"user_id": "user", "item_id": "a"}]'
+    request = Mock(received_at=received_at, concurrent_until=received_at, headers={}, body=body)
+    request.decode_body.return_value, request.is_compressed.return_value = body, False
+    with contextlib.nullcontext() if is_saved else pytest.raises(UnavailableError, match="a future timestamp"):
+        await send_events(Mock(config=log.config, log_writer=writer), request, EventsQuery())
+    assert await log.read_all_rows() == []
 
 
 async def test_delayed_deletion_does_not_erase_a_later_event(log):

@@ -15,6 +15,7 @@ class WriteOrigin:
     concurrency_seconds: float = CONCURRENCY_SECONDS  # It must not follow a write that may be this much later.
     call_time_ms: int = 0  # The cluster's time at the start of the client's call, if the client has sent it.
     path: str = ""  # Of the request. One with another path is no copy.
+    arrival_ms: int = 0  # The cluster's time of `received_at`, if the server has made that the default timestamp.
 
     @property
     def min_received_at(self) -> float:

@@ -30,10 +30,11 @@ def find_conflict_start(batches: Sequence[Batch], clock: ClusterClock) -> int:
     """Return the cluster time from which a deletion conflicts with one of `batches`, or 0 if none can."""
     timestamps = pa.chunked_array([chunk for batch in batches for chunk in batch.rows["timestamp"].chunks]).to_numpy()
     first_rows = compute_offsets(np.array([len(batch.rows) for batch in batches]))[:-1]
-    arrival_times = np.array([batch.origin.received_at for batch in batches])
-    # Rounding up keeps a default timestamp from counting as a future one.
-    offset_ms = min(clock.convert_time(0).latest_ms + 1, clock.convert_time(CONCURRENCY_SECONDS).earliest_ms)
-    start_times = (1000 * arrival_times).astype(np.int64) + offset_ms
+    arrival_times = np.array([1000 * batch.origin.received_at for batch in batches]).astype(np.int64)
+    # A default timestamp is no future one, even if a synchronization has since lowered the clock's upper bound.
+    default_timestamps = [batch.origin.arrival_ms for batch in batches]
+    start_times = np.maximum(arrival_times + clock.convert_time(0).latest_ms + 1, default_timestamps)
+    start_times = np.minimum(start_times, arrival_times + clock.convert_time(CONCURRENCY_SECONDS).earliest_ms)
     return min(start_times[np.maximum.reduceat(timestamps, first_rows) > start_times].tolist(), default=0)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Annotated, TypeVar
 
 from msgspec import Meta, Struct
@@ -63,6 +64,7 @@ async def decode_request(request: HttpRequest, body_limit: int, decode: Callable
 
 async def send_events(context: ServerContext, request: HttpRequest, query: EventsQuery) -> Acknowledgement:
     """Save a batch of events, whole or not at all. The response follows an fsync on a storage majority."""
+    origin = get_origin(request)
     if query.default_timestamp is not None:
         default_timestamp = query.default_timestamp
     elif query.backfill:
@@ -71,6 +73,7 @@ async def send_events(context: ServerContext, request: HttpRequest, query: Event
         with INGEST_FAILURES.count_exceptions():
             await context.log_writer.clock.read_agreed_time()
         default_timestamp = context.log_writer.clock.convert_time(request.received_at).latest_ms
+        origin = replace(origin, arrival_ms=default_timestamp)
     weights = context.config.events.weights
     events = await decode_request(
         request,
@@ -78,7 +81,7 @@ async def send_events(context: ServerContext, request: HttpRequest, query: Event
         lambda body, content_type: decode_events(body, content_type, weights, default_timestamp),
     )
     with INGEST_FAILURES.count_exceptions(), INGEST_DURATION.time():
-        offset = await context.log_writer.append_events(events, backfill=query.backfill, origin=get_origin(request))
+        offset = await context.log_writer.append_events(events, backfill=query.backfill, origin=origin)
     SAVED_EVENTS.inc(len(events))
     return Acknowledgement(len(events), offset)
 
