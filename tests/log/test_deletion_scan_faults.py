@@ -1,6 +1,7 @@
 """Deletions beside an unavailable archive, other deletions and backups."""
 
 import asyncio
+import functools
 from unittest.mock import AsyncMock
 
 import pytest
@@ -12,13 +13,14 @@ from coengage.events.timestamps import get_time_ms
 from coengage.log.maintenance.deletion_completion import DeletionCompleter
 from coengage.log.reader import SegmentReader
 from coengage.log.write import user_scan
-from coengage.log.write.deletion_locks import DeletionLock
+from coengage.log.write.deletion_locks import DeletionLock, read_exclusive_locks
 from coengage.log.write.origin import WriteOrigin
 from tests.log.test_deletion_scans import count_locks, delete_without_scan, wait_for_lock_count
 from tests.support.archived_log import open_empty_log
 from tests.support.backups import back_up, empty_log, read_backup_events, restore
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import FUTURE_MS
+from tests.support.waiting import wait_until_async
 
 
 def complete_deletions(log):
@@ -108,16 +110,21 @@ async def test_deletion_without_a_write_id_of_an_active_user_survives_a_slow_sca
                 other_event = log.append_events(1, user_id="other", timestamp=FUTURE_MS)
                 other_offsets.append(await asyncio.create_task(other_event))
             await asyncio.wait(tasks, timeout=5)
+            await wait_until_async(functools.partial(has_renewed_lock, get_time_ms()), "a renewal of the lock")
+            is_renewed.set()
         return await scan_log(*arguments)
 
-    tasks, other_offsets, scan_log = [], [], user_scan.UserScan._scan_log
+    async def has_renewed_lock(min_time_ms):
+        return any(lock.created_at_ms > min_time_ms for lock in await read_exclusive_locks(log.etcd, log.writer.clock))
+
+    tasks, other_offsets, is_renewed, scan_log = [], [], asyncio.Event(), user_scan.UserScan._scan_log
     monkeypatch.setattr(user_scan, "_SCAN_TIMEOUT", 60)
     monkeypatch.setattr("coengage.log.write.pending_deletions._LOCK_TIMEOUT", 60.0)
     for queue in log.writer._deletion_queue, log.writer._live_queue:
         monkeypatch.setattr(queue, "_max_batch_age", 120)
     monkeypatch.setattr(user_scan.UserScan, "_scan_log", stall_first_scan)
     offset = await log.writer.append_deletions(["user"], origin=WriteOrigin(read_clock() - 5))
-    assert other_offsets[2] < offset < await tasks[0]
+    assert is_renewed.is_set() and other_offsets[2] < offset < await tasks[0]
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
