@@ -103,6 +103,15 @@ async def test_refused_replay_is_followed_by_a_build_request_and_another_replay(
         host.refusal_time = float("inf")
 
 
+@pytest.mark.parametrize(("item_count", "is_admitted"), [(1_000_000, True), (2_000_000, False)])
+async def test_margin_covers_a_deletion_in_a_large_catalog(set_memory, cluster, item_count, is_admitted):
+    account = (await cluster.start_server(1)).feed.account
+    account._live.items.totals.new_count = item_count
+    set_memory(70 * MIB)
+    chunk = await account.admit_chunk(create_chunk(["new"], 1, SECOND_SHARD_USERS[:1]))
+    assert len(chunk.events) == is_admitted
+
+
 async def test_dropped_upsert_sets_the_flag(set_memory, cluster):
     server = await cluster.start_server(1)
     set_memory(10 * MIB)

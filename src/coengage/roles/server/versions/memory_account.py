@@ -20,6 +20,7 @@ _VERSION_ACTIVITY_SHARE, _MIN_ACTIVITY_BYTES = 1 / 4, 16 << 20  # Of a version's
 _MIN_REPLACED_SHARE = 1 / 16  # Of the attributes' arena, for a replay that only prevents it from filling.
 _TABLE_COPY_COUNT, _BYTES_PER_ROW = 3, 200  # Upper bounds on what applying a table takes, buffers included.
 _MAX_UNRESERVED_HIDE_BYTES = SERVING_MARGIN // 4
+_DELETION_BYTES_PER_COUNTER = 24  # Of ItemReferences. One deletion can allocate all of their pages.
 
 
 def compute_limit_floor(total_bytes: int) -> int:
@@ -149,6 +150,7 @@ class MemoryAccount:
         """Return the cause if `size` bytes don't fit. A version that loads beside an older one is then refused."""
         can_refuse = self.can_refuse()
         margin = (LOADING_MARGIN if can_refuse else SERVING_MARGIN) + self._max_chunk_size - size
+        margin += self._compute_deletion_margin()
         # An incomplete version must not interrupt the load of the version that replaces it.
         has_priority = may_drop_rows and not can_refuse and not self._live.status.has_dropped_events
         reserve = self._memory.reserve_with_priority if has_priority else self._memory.reserve_bytes
@@ -158,6 +160,12 @@ class MemoryAccount:
         if can_refuse and self.can_refuse():
             self.refusal = cause
         return cause
+
+    def _compute_deletion_margin(self) -> int:
+        """Return the bytes that a deletion can allocate beyond half of SERVING_MARGIN."""
+        items = self._live.items
+        counter_count = min(items.known_count + items.totals.new_count, len(self._live.counters.items))
+        return max(_DELETION_BYTES_PER_COUNTER * counter_count - SERVING_MARGIN // 2, 0)
 
     def _describe_shortage(self) -> str:
         return (
