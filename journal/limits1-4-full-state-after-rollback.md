@@ -25,4 +25,10 @@ without them must have the flag. Only a retraction says which of them are bad.
 Later events are dropped too. Reserving half of the limit for them would avoid that, but would drop events and set the flag after rollbacks that now are complete.
 So we did not try it. `test_event_after_a_rollback_is_served_or_causes_a_build` is an expected failure.
 
-A later review changed nothing either. A replay without the rolled-back events would keep the later ones, but needs the flag too, and a second live state beside the full one.
+**Failed attempt.** A server that was full during a rollback requested a replay without the rolled-back events. With 350,000 of them and 64 MiB of live memory,
+both replicas then served later events within 10 s. It was not kept:
+
+- The flag stayed, and the rolled-back events that had fitted were no longer served. A rollback doesn't say that they are bad.
+- The servers took the new state for one that a replay could complete, and caused 4 versions in 52 s. Ending that needs an exception in the rules for repairs,
+  and another one for a retraction, after which the remaining events may fit.
+- The replay needs a second live state beside the full one.

@@ -15,4 +15,4 @@ With an empty, unwritable cache, it then had 401 MiB.
 **Cost.** Such a server compiles all serving kernels once per data directory and release, and keeps those of earlier releases there.
 
 **Test.** The tests of an unwritable cache and of another CPU in tests/server/test_kernel_compiler.py. The first replaces an expected failure, which expected the
-same result from an import alone.
+same result from an import alone. It runs the server's startup code.

@@ -12,6 +12,7 @@ from coengage.log.catalog import NEWEST_RETRACTION_KEY
 from coengage.publication import switch
 from coengage.publication.progress import BuildError
 from coengage.publication.records import PublicationState, ServerReport, ShardLoadState, Snapshot, VersionRecord
+from coengage.roles.server.versions import held_versions
 from coengage.roles.server.versions.held_versions import HeldVersions, _HeldVersion
 from coengage.roles.server.versions.version_loader import VersionLoader
 from tests.controller.test_publication import cluster, start_servers, wait_for, wait_for_version  # noqa: F401
@@ -139,6 +140,23 @@ def test_server_offers_an_unload_for_its_current_graph_only_after_a_retraction(r
     )
     versions._get_current_version = lambda: current
     assert versions._estimate_unload_cost(refused) == expected_cost
+
+
+async def test_unload_is_cancelled_if_the_other_replica_leaves_within_its_delay(cluster, monkeypatch):
+    monkeypatch.setattr(held_versions, "UNLOAD_DELAY", 1000)
+    serving, unloading = await start_limited_servers(cluster, monkeypatch)
+    version = serving.shared.read().version
+    publication = asyncio.create_task(cluster.publish_graph("second", shard_count=1))
+    await wait_for(unloading.reconciler.is_current_version_displaced, "the start of UNLOAD_DELAY")
+    await serving.reconciler.leave()
+    await wait_for(lambda: unloading.shared.read().version == version, "the current version")
+    assert not unloading.shared.read().lacks_memory
+
+    # The pending version's attempts must not wait for the cancelled unload.
+    monkeypatch.setattr(switch, "REJECTION_TIMEOUT", 0)
+    with pytest.raises(BuildError, match="does not fit"):
+        await publication
+    assert unloading.shared.read().version == version
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory6-4: the last ready replica leaves at once")

@@ -42,11 +42,14 @@ def run_script(script, **environment):
 
 def test_server_loads_the_compilers_kernels_if_its_cache_is_unwritable(tmp_path):
     script = f"""
-import pathlib, subprocess, sys
+import asyncio, subprocess, sys
+from unittest.mock import AsyncMock
+from coengage.config import Config
 from coengage.jit.compile import get_declared_types
 from coengage.retrieval.live.pool import clear_pool
-from coengage.roles.server import kernel_compiler
-kernel_compiler.replace_unwritable_cache(pathlib.Path({str(tmp_path)!r}))
+from coengage.roles.server import kernel_compiler, node
+node._run_server = AsyncMock()
+asyncio.run(node.run_node(Config(node=dict(data_directory={str(tmp_path)!r})), None))
 print(kernel_compiler.can_fill_kernel_cache())
 subprocess.run([sys.executable, "-c", {COMPILE_SCRIPT!r}], check=True)
 clear_pool.compile(get_declared_types(clear_pool))

@@ -144,9 +144,21 @@ class HeldVersions:
     def apply_snapshot(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
         self._start_assigned_versions()
-        if (current := self._get_current_version()) and self._name in snapshot.publication.unloading_servers:
-            self._displace_version(current)
+        if current := self._get_current_version():
+            if self._name in snapshot.publication.unloading_servers and self._has_serving_replica(current):
+                self._displace_version(current)
+            elif current.is_displaced and current.load_state.phase == "ready" and not current.task.cancelling():
+                current.is_displaced, current.lacks_memory, current.unload_time = False, False, None
         self._update_routes()
+
+    def _has_serving_replica(self, current: _HeldVersion) -> bool:
+        """Return whether a server that neither leaves nor unloads has this server's shard of `current` ready."""
+        return any(
+            (state := report.load_states.get(current.version))
+            and (state.shard, state.phase) == (current.load_state.shard, "ready")
+            for name, report in self._snapshot.get_servers().items()
+            if not report.leaving and name not in self._snapshot.publication.unloading_servers
+        )
 
     def _displace_version(self, current: _HeldVersion) -> None:
         current.is_displaced = current.lacks_memory = True
@@ -263,9 +275,9 @@ class HeldVersions:
     async def _wait_for_unloads(self, held: _HeldVersion) -> None:
         """Wait for the versions whose memory `held` needs, and for one that is about to become its standby."""
         for other in list(self._held.values()):
-            is_unloading = other is not held and other.unload_time is not None and not other.task.done()
-            if is_unloading and (held.lacks_memory or other.graph == held.graph):
-                await asyncio.wait([other.task])
+            if other is not held and (held.lacks_memory or other.graph == held.graph):
+                while other.unload_time is not None and not other.task.done():  # `apply_snapshot` can reset it.
+                    await asyncio.wait([other.task], timeout=MIN_RETRY_DELAY)
         if held.lacks_memory:
             await self._allocator.finish_releases()
 
