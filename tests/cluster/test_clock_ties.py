@@ -16,14 +16,15 @@ class StorageClocks:
 
     def __init__(self, *errors):
         self.errors, self.has_agreed, self.request_count = errors, False, 0
+        self.forward_steps = [0] * len(errors)
         self._addresses = [f"127.0.0.1:{1000 + 10 * index}" for index in range(len(errors))]
         self.clock = ClusterClock(parse_config({"cluster": {"storage_nodes": self._addresses}}), self)
 
     async def read_clock(self, address):
         self.request_count += 1
-        if (error := self.errors[self._addresses.index(address)]) is None:
+        if (error := self.errors[index := self._addresses.index(address)]) is None:
             raise UnavailableError("connection refused")
-        return time.time() + error, 0, *[time.time()] * self.has_agreed
+        return time.time() + error, self.forward_steps[index], *[time.time()] * self.has_agreed
 
 
 def check_time(cluster_time):
@@ -47,6 +48,24 @@ async def test_tie_continues_the_earlier_synchronization(monkeypatch, first_erro
     emulate_suspend(monkeypatch, 20)
     check_time(await nodes.clock.read_time())
     check_time(await nodes.clock.read_agreed_time())
+
+
+@pytest.mark.parametrize("forward_steps", [[3600, 0, 0], [3600, 0, 9000]])
+async def test_corrected_clock_that_breaks_a_tie_does_not_delay_expiry(monkeypatch, forward_steps):
+    nodes = StorageClocks(0, 0, 0)
+    check_time(await nodes.clock.read_time())
+    nodes.errors, nodes.forward_steps = [0, None, 9000], forward_steps
+    emulate_suspend(monkeypatch, 20)
+    check_time(await nodes.clock.read_time())
+
+
+async def test_tie_after_a_step_of_all_clocks_does_not_advance_expiry(monkeypatch):
+    nodes = StorageClocks(9000, 9000, 9000)
+    nodes.forward_steps = [9000] * 3
+    await nodes.clock.read_time()
+    nodes.errors, nodes.forward_steps = [9000, None, 20_000], [9000, 0, 20_000]
+    emulate_suspend(monkeypatch, 20)
+    assert (await nodes.clock.read_time()).expiry_ms / 1000 == pytest.approx(time.time(), abs=60)
 
 
 async def test_new_process_needs_a_storage_nodes_earlier_synchronization():

@@ -159,12 +159,13 @@ class ClusterClock:
         now, medians = read_clock(), self._find_possible_medians(samples)
         earliest, latest, expiry = map(sorted, zip(*(sample.offsets for sample in samples), strict=True))
         lower_bound = earliest[-self._majority]
-        bounds = _Offsets(lower_bound, latest[self._majority - 1], min(lower_bound, expiry[self._majority - 1]))
+        bounds = _Offsets(lower_bound, latest[self._majority - 1], lower_bound)
         agreed_offsets: _Offsets | None = bounds
         if _compute_skew(medians) > _MAX_SKEW:
             own_offsets = self._agreed_offsets and self._agreed_offsets.add_drift(now - self._agreed_at)
             agreed_offsets = _break_tie(medians, [own_offsets, *(sample.agreed_offsets for sample in samples)])
         offsets = agreed_offsets or bounds
+        offsets = offsets._replace(expiry=min(offsets.earliest, expiry[self._majority - 1]))
         if self._offsets.add_drift(now - self._synced_at).measure_skew(offsets) > 0:
             self.continuous_since = now + 2 * _MAX_SYNC_AGE
         self._offsets, self._synced_at = offsets, now
