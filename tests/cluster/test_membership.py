@@ -1,10 +1,12 @@
 import asyncio
+import time
 
 import pytest
 
 from coengage.cli.node_files import override_config
 from coengage.core.errors import InvalidInputError
 from coengage.core.tasks import cancel_tasks
+from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import NODES_PREFIX, Registration, leave_cluster, read_members, remove_node
 from tests.support.waiting import wait_until_async
 
@@ -89,3 +91,23 @@ async def test_late_attempt_of_a_grant_does_not_recreate_an_ended_lease(etcd, mo
     async with post(url, **options) as response:
         assert response.ok
     assert not await etcd.renew_lease(lease_id)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="core7-2: an election extends every lease")
+async def test_node_that_is_silent_for_its_lease_period_is_down_after_an_election(storage_cluster):
+    config, ttl_seconds = override_config(storage_cluster.config, node={"name": "silent"}), 45
+    async with EtcdClient(config) as etcd:
+        task = await register_node(etcd, config)
+        item = await etcd.get(NODES_PREFIX + "silent")
+        await cancel_tasks(task)
+        await etcd.put(item.key, item.value, lease=await etcd.grant_lease(ttl_seconds))
+    expiry_time = time.monotonic() + ttl_seconds
+    for index in range(3):
+        storage_cluster.kill_node(index)
+    await asyncio.sleep(expiry_time - time.monotonic())
+    for index in range(3):
+        storage_cluster.start_node(index)
+    async with EtcdClient(config) as etcd:
+        await etcd.get(item.key, timeout=90)
+        if "silent" not in [node.name for node in (await read_members(etcd)).down]:
+            pytest.fail(f"the node is not down after {ttl_seconds=}")

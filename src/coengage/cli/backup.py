@@ -12,6 +12,7 @@ import click
 from coengage.cli.options import config_option, json_option
 from coengage.cli.output import create_progress, format_cell, print_json
 from coengage.config import Config, load_config
+from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.directory_owner import is_locked_by_other_process
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.etcd.client import EtcdClient
@@ -20,6 +21,8 @@ from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.verification import ReportProgress, describe_losses, verify_backup
 from coengage.log.restore_state import read_restored_publication
 from coengage.publication.commands import read_status
+from coengage.publication.records import GraphSummary
+from coengage.publication.store import read_aggregates
 
 _EXIT_TIMEOUT = 5.0
 
@@ -42,12 +45,20 @@ def load_cluster_config(data_directory: Path | None, config_path: Path | None) -
     return load_config(config_path, os.environ)
 
 
+async def _read_window_time(etcd: EtcdClient, graph: GraphSummary) -> int:
+    """Return the last cut time with the history window of `graph`, whose own cut is later after a restore."""
+    if (stored := await read_aggregates(etcd, graph.build_id)) and (rule := stored.rule).epoch_ms:
+        return min(graph.cut_time_ms, (rule.first_epoch + EPOCHS_PER_WINDOW + 1) * rule.epoch_ms - 1)
+    return graph.cut_time_ms
+
+
 async def _read_published_time(config: Config) -> int | None:
     """Return None if the publication is unreadable, which must not prevent a backup."""
     with contextlib.suppress(UnavailableError):
         async with EtcdClient(config) as etcd:
             status = await read_status(etcd)
-            times = [record.graph.cut_time_ms for record in (status.current, status.previous) if record]
+            graphs = [record.graph for record in (status.current, status.previous) if record]
+            times = [await _read_window_time(etcd, graph) for graph in graphs]
             return max(times) if times else (await read_restored_publication(etcd))[1]
     return None
 

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple, NoReturn, Self, TypeAlias
 
 import pyarrow as pa
+import pyarrow.acero  # The first `group_by` would import it, which ends a server that can open no file.
 import pyarrow.compute as pc
 import structlog
 

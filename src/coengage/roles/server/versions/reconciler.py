@@ -170,8 +170,9 @@ class VersionReconciler:
         kept_builds = {graph.build_id for graph in self._versions.get_graphs().values()} | self._cut_times.keys()
         kept_builds |= self._prefetcher.get_build_ids()
         if kept_builds != self._kept_builds:
-            self._kept_builds = kept_builds
-            self._files.delete_builds(kept_builds)
+            with contextlib.suppress(OSError):  # Without a file descriptor, the next poll repeats this.
+                self._files.delete_builds(kept_builds)
+                self._kept_builds = kept_builds
             self._files.save_cut_times(self._cut_times)
 
     def _publish_state(self) -> None:
