@@ -160,6 +160,24 @@ def test_spaces_between_a_constant_number_of_cells_or_after_numbers_are_no_text(
         read_pairs(write_file(tmp_path / "a.csv", text), columns=["user_id", "item_id"])
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "ana tent good, very light\nbob lamp too dim, sent it back\neva stove fine, no complaints\nli mat a b c, d e\n",
+        "1 2 good , very light\n1 3 too dim , sent it back\n",
+        pytest.param(
+            "ana tent good, light\nbob lamp too dim, sadly\neva stove hard to light, returned\n",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="inputs8-1: it equals `Toy Story (1995), ana`"
+            ),
+        ),
+    ],
+)
+def test_space_separated_line_is_not_split_inside_unnamed_free_text(tmp_path, text):
+    with pytest.raises(InvalidInputError, match="may separate the columns"):
+        read_pairs(write_file(tmp_path / "a.csv", text), columns=["user_id", "item_id"])
+
+
 def test_other_separator_in_an_ignored_cell_before_the_id_is_refused(tmp_path):
     with pytest.raises(InvalidInputError, match="may separate the columns"):
         read_file_ids(tmp_path / "a.csv", "shop|Tent,green\n", columns=["-", "item_id"])

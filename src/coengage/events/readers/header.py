@@ -172,13 +172,18 @@ def _is_plausible_separator(other: str, line: str, separator: str, names: list[s
     # Text IDs often have spaces, as in `ana,Gas stove`, which would give the user `ana,Gas`.
     cells = line.split()
     has_plain_ids = not any(separator in cell for cell in cells[: max(map(names.index, id_names), default=0) + 1])
-    return 1 < len(names) <= len(cells) and separator not in cells and (has_plain_ids or cells[0].isdigit())
+    return 1 < len(names) <= len(cells) and (has_plain_ids or cells[0].isdigit())
 
 
-def _may_be_space_separated(lines: list[str]) -> bool:
-    """Return whether most `lines` start with a number or have the same number of words, unlike titles and names."""
+def _may_be_space_separated(lines: list[str], separator: str) -> bool:
+    """Return False only for titles or names beside a column of single words, as in `Toy Story (1995),17`."""
+    columns = zip(*(row for line in lines if len(row := split_line(line, separator)) > 1), strict=False)
+    if not any(_is_majority([" " not in cell for cell in column]) for column in columns):
+        return True
     rows = [line.split() for line in lines]
-    usual_length = statistics.mode(map(len, rows)) if rows else 0
+    if _is_majority([separator in row for row in rows]):
+        return False
+    usual_length = statistics.mode(map(len, rows))
     return _is_majority([row[0].isdigit() for row in rows]) or _is_majority([len(row) == usual_length for row in rows])
 
 
@@ -195,7 +200,7 @@ def _reject_separators_in_ids(lines: list[str], separator: str, names: list[str]
             and any(other in cell for index, cell in enumerate(row) if index in indexes)
             for line, row in zip(lines, rows, strict=True)
         ]
-        if _is_majority(matches) and (other != " " or _may_be_space_separated(lines)):
+        if _is_majority(matches) and (other != " " or _may_be_space_separated(lines, separator)):
             raise InvalidInputError(
                 f"either {separator!r} or {other!r} may separate the columns; "
                 f"set {describe_option('separator')}, and name every column in {describe_option('columns')}"
