@@ -119,16 +119,19 @@ def test_controller_selects_one_server_with_a_ready_replica(peer_options, expect
         assert publication.unloading_servers == expected_names
 
 
-@pytest.mark.parametrize(("image_mib", "expected_cost"), [(422, 2), (423, None)])
-def test_server_offers_an_unload_only_if_the_next_image_would_fit(image_mib, expected_cost):
+@pytest.mark.parametrize("margin_mib", [128, 288])
+@pytest.mark.parametrize(("required_mib", "expected_cost"), [(550, 2), (551, None)])
+def test_server_offers_an_unload_only_if_the_next_image_would_fit(margin_mib, required_mib, expected_cost):
     def create_manifest(size_mib):
         return Mock(get_serving_files=lambda _: [SimpleNamespace(size=size_mib << 20)])
 
     resources = Mock(memory=Mock(available_bytes=200 << 20), activities=Mock(senders={(1, 0): Mock(transports=[1, 2])}))
     host = VersionLoader(None, None, None, resources, Mock(get_total_size=lambda: 500 << 20))
     host.versions[1] = Mock(manifest=create_manifest(300), shard=0)
-    host.get_feed = lambda _: Mock(account=Mock(get_shared_bytes=lambda: 500 << 20, get_event_bytes=lambda: 50 << 20))
-    assert host.estimate_unload_cost(1, create_manifest(image_mib), 0) == expected_cost
+    account = Mock(get_shared_bytes=lambda: 500 << 20, get_event_bytes=lambda: 50 << 20)
+    account.compute_loading_margin.return_value = margin_mib << 20
+    host.get_feed = lambda _: Mock(account=account)
+    assert host.estimate_unload_cost(1, create_manifest(required_mib - margin_mib), 0) == expected_cost
 
 
 @pytest.mark.parametrize(("retraction_bound", "expected_cost"), [(10, None), (11, 3)])

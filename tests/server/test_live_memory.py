@@ -112,6 +112,15 @@ async def test_margin_covers_a_deletion_in_a_large_catalog(set_memory, cluster, 
     assert len(chunk.events) == is_admitted
 
 
+@pytest.mark.parametrize(("item_count", "is_admitted"), [(1_000_000, True), (2_000_000, False)])
+async def test_loading_margin_predicts_a_refusal(set_memory, cluster, item_count, is_admitted):
+    account = (await cluster.start_server(1)).feed.account
+    account._live.items.totals.new_count, account.can_refuse = item_count, lambda: True
+    set_memory(134 * MIB)
+    await account.admit_chunk(create_chunk(["new"], 1, SECOND_SHARD_USERS[:1]))
+    assert (account.refusal is None) == (account.compute_loading_margin() <= 134 * MIB) == is_admitted
+
+
 async def test_dropped_upsert_sets_the_flag(set_memory, cluster):
     server = await cluster.start_server(1)
     set_memory(10 * MIB)

@@ -9,7 +9,6 @@ import structlog
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.core.resources import LOADING_MARGIN
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.publication.commands import read_status
 from coengage.publication.store import SERVER_BUILD_REQUEST_KEY, encode_record
@@ -78,7 +77,8 @@ class LiveMemoryMonitor:
         memory.update_sample()
         # The next version can also use the memory of the standby and of released files.
         free_bytes = memory.available_bytes + self._host.get_shared_bytes() - account.get_shared_bytes()
-        spare_bytes = free_bytes - account.get_total_bytes() + account.get_replaced_bytes() - LOADING_MARGIN
+        spare_bytes = free_bytes - account.get_total_bytes() + account.get_replaced_bytes()
+        spare_bytes -= account.compute_loading_margin()
         limit = account.get_event_limit()
         if spare_bytes < 0:  # Other processes use the memory that the limit assumes.
             limit = min(limit, compute_limit_floor(memory.total_bytes))

@@ -77,6 +77,10 @@ class MemoryAccount:
         other_bytes = self.get_total_bytes() - self.get_event_bytes()
         return min(self._loaded.live_memory, compute_event_limit(self._memory.total_bytes, other_bytes))
 
+    def compute_loading_margin(self) -> int:
+        """Return the bytes that must stay available, or a version with as many items is refused."""
+        return LOADING_MARGIN + self._compute_deletion_margin()
+
     def get_replaced_bytes(self) -> int:
         """Return the bytes of replaced attribute values and of unhidden IDs, which any new version frees."""
         return self._live.attributes.totals.replaced_bytes + max(self._live.items.totals.unhidden_bytes, 0)

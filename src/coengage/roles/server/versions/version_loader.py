@@ -11,7 +11,7 @@ from typing import NamedTuple
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.manifest import Manifest
-from coengage.core.resources import LOADING_MARGIN, MemoryShortageError
+from coengage.core.resources import MemoryShortageError
 from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogTailer, Subscription
@@ -114,7 +114,7 @@ class VersionLoader:
         free_bytes = memory.available_bytes + self.get_shared_bytes() - feed.account.get_shared_bytes()
         # The next live state is assumed to be as large as the current one without its event bytes.
         free_bytes += feed.account.get_event_bytes() + _sum_image_bytes(current.manifest, current.shard)
-        if free_bytes < _sum_image_bytes(manifest, shard) + LOADING_MARGIN:
+        if free_bytes < _sum_image_bytes(manifest, shard) + feed.account.compute_loading_margin():
             return None
         return len(self._resources.activities.senders[current_version, current.shard].transports)
 
