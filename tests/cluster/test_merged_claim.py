@@ -154,3 +154,17 @@ def test_clone_of_another_nodes_disk_starts_only_with_its_own_linked_files(tmp_p
         cluster.start_node(2)
         cluster.wait_until_ready()
         wait_until(lambda: (own_directory / "claim").read_bytes() != content, "a new claim", 60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="inputs8-2: only a link `files` is checked")
+@pytest.mark.parametrize("link_name", ["storage-0", "storage-0/etcd"])
+def test_copy_does_not_start_with_another_linked_directory_of_its_original(tmp_path, config, link_name):
+    values, link = {"cluster": config["cluster"]}, tmp_path / "original" / link_name
+    link.parent.mkdir(parents=True)
+    (tmp_path / "volume").mkdir()
+    link.symlink_to(tmp_path / "volume")
+    with StorageCluster(tmp_path / "original", 1, values):
+        wait_until((tmp_path / "original/storage-0/owner.json").exists, "the owner file", 60)
+    shutil.copytree(tmp_path / "original", tmp_path / "copy", symlinks=True)
+    with pytest.raises(AssertionError, match="was copied from"), StorageCluster(tmp_path / "copy", 1, values):
+        pass
