@@ -65,7 +65,7 @@ def test_retraction_in_an_outage_publishes_no_empty_graph(tmp_path, monkeypatch,
 
 def fail_first_segment(monkeypatch):
     def read_later_rows(cut, slots):
-        segments = [segment for segment in cut.event_segments if segment.last_offset > 1]
+        segments = [segment for segment in cut.event_segments if segment.first_offset > 1]
         if segments != cut.event_segments and not cut.skip_damaged:
             raise BuildError("merge", "log.archive lacks a file")
         return read_rows(replace(cut, event_segments=segments), slots)
@@ -154,3 +154,16 @@ def test_only_wholly_retracted_segments_are_excluded(events, expected_offsets):
     ]
     remaining = exclude_retracted_segments(segments, [Retraction(events, False, 31, 0)])
     assert [segment.last_offset for segment in remaining] == expected_offsets
+
+
+@pytest.mark.xfail(strict=True, raises=BuildError, reason="graphs8-3: a partly retracted segment counts whole")
+def test_retraction_does_not_wait_for_the_retracted_rows_of_an_unreadable_merged_segment(tmp_path, monkeypatch):
+    builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100_000)
+    append_day(log, 0, event_count=10)
+    append_day(log, 1)
+    log.merge_last_segments()
+    builder.update_aggregates(config, now_ms := append_day(log, 2, event_count=100))
+    log.retract_events(EventRange(2, 2))
+    fail_first_segment(monkeypatch)
+    builder.update_aggregates(config, now_ms, is_overdue=True)
+    assert builder.aggregates.event_count == 100

@@ -1,6 +1,5 @@
 """Brings the stored aggregates up to a log cut, and decides which segments that reads. See docs/history.md."""
 
-import contextlib
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
@@ -123,6 +122,14 @@ def update_aggregates(
                 _check_segment(segment, row_count, row_checksum)
                 checksums[segment.last_offset] = row_checksum
 
+    def merge_intact_blocks(segments: list[Segment], unread_offset: int) -> None:
+        try:
+            merge_segments(segments, 0, unread_offset, skip_damaged=True)
+        except BuildError:
+            if not has_event_changes:  # Servers apply deletions, so those can wait for the end of an outage.
+                raise
+            read_counts.update(dict.fromkeys(segments, 0))
+
     def read_old_segments() -> None:
         end_offset = merger.aggregates.unread_offset
         unread_segments = [segment for segment in cut.event_segments if segment.first_offset <= end_offset]
@@ -141,12 +148,7 @@ def update_aggregates(
                 merge_segments(segments, 0, max(unread_offset, failed_offset))
             except BuildError as error:
                 failed_offset = accept_failure(error, merger.aggregates.unread_offset)
-                try:
-                    merge_segments(segments, 0, failed_offset, skip_damaged=True)
-                except BuildError:
-                    if not has_event_changes:  # Servers apply deletions, so those can wait for the end of an outage.
-                        raise
-                    read_counts.update(dict.fromkeys(segments, 0))
+                merge_intact_blocks(segments, failed_offset)
             if not has_time():
                 read_unretracted_segments([other for other in unread_segments if other.last_offset <= unread_offset])
                 return
@@ -158,8 +160,10 @@ def update_aggregates(
         rounds = _split_rounds(exclude_retracted_segments(segments, cut.retractions), event_budget)
         for round_segments in itertools.islice(rounds, _MAX_EXTRA_ROUNDS):
             if round_segments and not merger.aggregates.used_event_count:
-                with contextlib.suppress(BuildError):  # A later build reports it, at this round's regular turn.
+                try:
                     merge_segments(round_segments, 0, merger.aggregates.unread_offset)
+                except BuildError:  # The omitted rows count as unreadable, as in a regular round.
+                    merge_intact_blocks(round_segments, merger.aggregates.unread_offset)
 
     def accept_failure(error: BuildError, unread_offset: int) -> int:
         has_deletions = any(segment.last_offset > published_offset for segment in cut.deletion_segments)
