@@ -12,4 +12,5 @@ The two cases then took 5 and 11 s. A paused server delayed a batch of 3,000 eve
 **Cost.** Up to eight health checks per second and slow batch. Behind a load balancer, another server can answer them, and a paused one then delays the batch by 4 s.
 A batch must still arrive within the timeout, beside one hedge: 20,000 events at 2.4 Mbit/s timed out with the default of 10 s, before and after.
 
-**Test.** tests/api/test_client.py: `test_large_live_batch_is_hedged_later_while_probes_succeed`.
+**Test.** tests/api/test_client_hedging.py: `test_large_live_batch_is_hedged_later_while_probes_succeed`. It first used real time, and a stalled
+health check could fail it. It and its counterpart for backfill now use a virtual clock, and assert the default delays.

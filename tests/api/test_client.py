@@ -15,6 +15,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
+from coengage.client.connection import Endpoint, Request
 from coengage.client.retry_budget import RetryBudget
 from coengage.core.errors import OverloadError
 from coengage.core.ids import get_slots, hash_ids
@@ -37,7 +38,6 @@ class ScriptedServer:
         self.build = {}
         self.slots = None
         self.is_degraded = False
-        self.health_delay = 0
 
     @property
     def url(self):
@@ -45,7 +45,7 @@ class ScriptedServer:
 
     async def handle_request(self, request):
         if request.path == "/healthz":
-            return await asyncio.sleep(self.health_delay, web.json_response({}))
+            return web.json_response({})
         if request.path == "/v1/time":
             return web.json_response({"time_ms": time.time_ns() // 1_000_000})
         if request.path == "/v1/writes/cancel":
@@ -326,36 +326,16 @@ async def test_small_backfill_batch_is_hedged_like_a_live_one(client, servers, m
     assert count_requests(servers) >= 2
 
 
-@pytest.mark.parametrize(("fault", "health_delay", "expected_count"), [(1.5, 0, 1), ("hang", 1000, 2)])
-async def test_large_backfill_batch_is_hedged_only_if_probes_fail(
-    client, servers, monkeypatch, fault, health_delay, expected_count
-):
-    monkeypatch.setattr("coengage.client.async_client.PROBE_INTERVAL_SECONDS", 0.3)
-    monkeypatch.setattr("coengage.client.async_client.MIN_BULK_BYTES", 0)
-    share_faults(servers, [fault])
-    for server in servers:
-        server.health_delay = health_delay
-    assert (await client.send_events([EVENT], backfill=True)).accepted == 1
-    assert count_requests(servers) == expected_count
+async def test_probe_is_answered_while_a_request_is_pending(servers):
+    async def is_probe_answered():
+        return endpoint.probe_answered_at and servers[0].requests
 
-
-@pytest.mark.parametrize(
-    ("fault", "health_delay", "hedge_factor", "expected_count"),
-    [(4.0, 0, 1000, 1), ("hang", 1000, 1000, 2), ("hang", 0, 1, 2)],
-    ids=["slow link", "paused server", "stalled write"],
-)
-async def test_large_live_batch_is_hedged_later_while_probes_succeed(
-    servers, monkeypatch, fault, health_delay, hedge_factor, expected_count
-):
-    monkeypatch.setattr("coengage.client.async_client.WRITE_HEDGE_SECONDS", 3)
-    monkeypatch.setattr("coengage.client.async_client.RESPONSIVE_HEDGE_FACTOR", hedge_factor, raising=False)
-    monkeypatch.setattr("coengage.client.async_client.MIN_BULK_BYTES", 0)
-    share_faults(servers, [fault])
-    for server in servers:
-        server.health_delay = health_delay
-    async with AsyncClient([server.url for server in servers], timeout=60) as client:
-        assert (await client.send_events([EVENT | {"timestamp": "2026-01-01T00:00:00Z"}])).accepted == 1
-    assert count_requests(servers) == expected_count
+    endpoint, servers[0].faults = Endpoint(servers[0].url, None, None), ["hang"]
+    response = endpoint.send(Request("GET", "/v1/status"))
+    endpoint.send_probe(timeout=600)
+    await wait_until_async(is_probe_answered, "the probe's response")
+    assert response.cancel()
+    endpoint.close()
 
 
 async def test_writes_stop_hedging_when_all_servers_are_slow(servers, monkeypatch):
