@@ -18,6 +18,6 @@ For live batches, this came with the fix of connectors5-3.
 **Fix.** None. Hedging live batches without health checks restores 0.44 s, but 20,000 events then time out at 4 Mbit/s, with one URL as with two,
 instead of taking 5 s. That failure is worse than the delay. Not tried: observing the upload's progress in the socket, and an upper bound on the hedge delay for backfill.
 
-**Cost.** The delay or the error. A repeated call or import counts each event once.
+**Cost.** The delay or the error. A repeated import counts each event once.
 
 **Test.** tests/api/test_client_hedging.py: `test_large_batch_is_hedged_if_its_server_is_paused_behind_a_load_balancer`, an expected failure.
