@@ -10,6 +10,7 @@ import pytest
 from coengage.cli.directory_claim import check_directory_claim
 from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config
+from coengage.core.errors import InvalidInputError
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.cluster_record import ForeignClusterError
 from coengage.log.losses import encode_recovery
@@ -156,15 +157,38 @@ def test_clone_of_another_nodes_disk_starts_only_with_its_own_linked_files(tmp_p
         wait_until(lambda: (own_directory / "claim").read_bytes() != content, "a new claim", 60)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="inputs8-2: only a link `files` is checked")
-@pytest.mark.parametrize("link_name", ["storage-0", "storage-0/etcd"])
-def test_copy_does_not_start_with_another_linked_directory_of_its_original(tmp_path, config, link_name):
-    values, link = {"cluster": config["cluster"]}, tmp_path / "original" / link_name
+def copy_cluster_with_link(tmp_path, values, link_name):
+    link = tmp_path / "original" / link_name
     link.parent.mkdir(parents=True)
     (tmp_path / "volume").mkdir()
     link.symlink_to(tmp_path / "volume")
     with StorageCluster(tmp_path / "original", 1, values):
         wait_until((tmp_path / "original/storage-0/owner.json").exists, "the owner file", 60)
     shutil.copytree(tmp_path / "original", tmp_path / "copy", symlinks=True)
-    with pytest.raises(AssertionError, match="was copied from"), StorageCluster(tmp_path / "copy", 1, values):
+
+
+@pytest.mark.parametrize("link_name", ["storage-0", "storage-0/etcd"])
+def test_copy_does_not_start_with_another_linked_directory_of_its_original(tmp_path, config, link_name):
+    values = {"cluster": config["cluster"]}
+    copy_cluster_with_link(tmp_path, values, link_name)
+    error_type = InvalidInputError if link_name == "storage-0" else AssertionError  # The supervisor or the node exits.
+    for _ in range(2):  # A retry is refused too.
+        with pytest.raises(error_type, match="was copied from"), StorageCluster(tmp_path / "copy", 1, values):
+            pass
+    (tmp_path / "alias").symlink_to(tmp_path / "original")
+    for name in "original", "alias", "original":
+        with StorageCluster(tmp_path / name, 1, values):
+            pass
+    (tmp_path / "original").rename(tmp_path / "moved")
+    with StorageCluster(tmp_path / "moved", 1, values):
+        pass
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="inputs8-2: a renamed original is not found")
+@pytest.mark.parametrize("link_name", ["storage-0", "storage-0/etcd"])
+def test_copy_does_not_start_with_a_linked_directory_of_its_renamed_original(tmp_path, config, link_name):
+    values = {"cluster": config["cluster"]}
+    copy_cluster_with_link(tmp_path, values, link_name)
+    (tmp_path / "original").rename(tmp_path / "moved")
+    with pytest.raises((AssertionError, InvalidInputError)), StorageCluster(tmp_path / "copy", 1, values):
         pass

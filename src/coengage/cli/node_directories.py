@@ -9,7 +9,7 @@ import msgspec
 import structlog
 
 from coengage.cli.directory_history import read_history, update_history
-from coengage.config import Config
+from coengage.config import Config, read_config_values
 from coengage.core.directory_owner import (
     OWNER_FILE_NAME,
     OWNERSHIP_FILE_NAMES,
@@ -92,14 +92,33 @@ def _is_separate(old_directory: Path, directory: Path) -> bool:
         return Path(error.filename or "").parent == old_directory.absolute()
 
 
-def check_unshared_files(config: Config, original_directory: Path) -> None:
-    """Raise InvalidInputError if a copied node has a directory of its original, whose files it would delete."""
+def _check_unshared_link(directory: Path, original_directory: Path, name: str) -> None:
     with contextlib.suppress(OSError):
-        if (link := config.node.data_directory / "files").samefile(original_directory / "files"):
+        if (link := directory / name).samefile(original_directory / name):
             raise InvalidInputError(
                 f"this node was copied from {original_directory}, which also uses {link.resolve()}: replace the link "
                 f"{link} by a copy of its target. If the node has moved, rename or delete {original_directory}"
             )
+
+
+def check_unshared_node_directory(directory: Path, config_path: Path) -> None:
+    """Raise InvalidInputError if a copied data directory of `up` links to its original's node `directory`.
+
+    A shared `directory` has no history of its own, but `config_path` has its last path until `up` regenerates it.
+    """
+    try:
+        old_parent = Path(read_config_values(config_path)["node"]["data_directory"]).parent
+        has_original = (old_parent / config_path.parent.name / config_path.name).exists()
+    except (InvalidInputError, KeyError, OSError, TypeError):
+        return
+    if has_original and directory.is_symlink() and _is_separate(old_parent, directory.parent):
+        _check_unshared_link(directory.parent, old_parent, directory.name)
+
+
+def check_unshared_files(config: Config, original_directory: Path) -> None:
+    """Raise InvalidInputError if a copied node has a directory of its original, whose files it would delete."""
+    for name in "files", "etcd":
+        _check_unshared_link(config.node.data_directory, original_directory, name)
     with contextlib.suppress(OSError, CorruptFileError):
         directory, owner = get_merged_directory(config), read_owner(original_directory)
         if directory and owner and owner.merged_directory and _share_files(directory, Path(owner.merged_directory)):

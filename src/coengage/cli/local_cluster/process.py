@@ -14,6 +14,7 @@ from pathlib import Path
 
 from coengage.cli.directory_history import import_history
 from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
+from coengage.cli.node_directories import check_unshared_node_directory
 from coengage.config import Config, is_setting_variable, load_config
 from coengage.config.cluster import Role
 from coengage.config.source import has_source_changed, read_config_source, regenerate_config
@@ -38,6 +39,7 @@ class NodeProcess:
         self.log_path = directory / "logs" / f"{config.node.name}.log"
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
         self._config_path = directory / "config" / f"{config.node.name}.toml"
+        check_unshared_node_directory(config.node.data_directory, self._config_path)
         if role == "storage" or (config.node.data_directory / "files").is_symlink():
             import_history(config.node.data_directory, self._config_path)
         self.config = regenerate_config(self._config_path, config)
