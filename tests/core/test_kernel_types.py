@@ -100,3 +100,15 @@ def test_bounds_check_covers_views(offset):
     code = f"from {__name__} import *; rewrite_bytes(allocate_array(UInt8, 20), Array(UInt8, b''), {offset})"
     environment = os.environ | {"NUMBA_BOUNDSCHECK": "1"}
     assert b"IndexError" in subprocess.run([sys.executable, "-c", code], env=environment, capture_output=True).stderr
+
+
+def test_assignment_never_exposes_a_zeroed_field():
+    class ObservedValue:
+        def __index__(self):  # Runs during the assignment, like a reader in another process.
+            observed_values.append(totals.key_sum)
+            return 8
+
+    totals, observed_values = Totals(key_sum=7, weight_sum=1.5), []
+    totals.key_sum = ObservedValue()
+    assert set(observed_values) == {7}
+    assert (totals.key_sum, totals.weight_sum) == (8, 1.5)

@@ -110,7 +110,8 @@ class Struct:
     def _set_field(self, name: str, value: Any) -> None:
         field_format, offset, field_type = self._formats[name]
         if type(field_type) not in (ArrayType, StructType):  # numba's metaclass makes `isinstance` slow.
-            field_format.pack_into(vars(self)["_memory"], offset, value)
+            # `pack_into` would first zero the field, which other processes may be reading.
+            vars(self)["_memory"][offset : offset + field_format.size] = field_format.pack(value)
             return
         if getattr(value, "_numba_type_", None) != field_type:
             raise TypeError(f"{type(self).__name__}.{name} must be {field_type}, got {value!r}")
