@@ -192,3 +192,15 @@ def test_copy_does_not_start_with_a_linked_directory_of_its_renamed_original(tmp
     (tmp_path / "original").rename(tmp_path / "moved")
     with pytest.raises((AssertionError, InvalidInputError)), StorageCluster(tmp_path / "copy", 1, values):
         pass
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="final9-1: links inside `etcd` are not compared")
+@pytest.mark.parametrize("link_name", ["etcd/member", "etcd/member/wal"])
+def test_copy_does_not_start_with_a_link_inside_the_etcd_directory(tmp_path, config, link_name):
+    values, link = {"cluster": config["cluster"]}, tmp_path / "original/storage-0" / link_name
+    with StorageCluster(tmp_path / "original", 1, values):
+        wait_until((tmp_path / "original/storage-0/owner.json").exists, "the owner file", 60)
+    link.symlink_to(link.rename(tmp_path / "volume"))
+    shutil.copytree(tmp_path / "original", tmp_path / "copy", symlinks=True)
+    with pytest.raises((AssertionError, InvalidInputError)), StorageCluster(tmp_path / "copy", 1, values):
+        pass
