@@ -1,10 +1,13 @@
 """The stripes of a merged segment are ordered by offset within a small multiple of their memory."""
 
+import subprocess
+import sys
 import tracemalloc
 
 import numpy as np
 import pytest
 
+from coengage.core.resources import LOADING_MARGIN
 from coengage.retrieval.live import activity_order
 from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
 from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock
@@ -12,6 +15,27 @@ from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.shard import Shard
 from tests.support.allocations import trace_allocations
 from tests.support.serving_files import create_catalog_graph, write_graph
+
+# A separate process, because tracemalloc doesn't count freed memory that the heap retains.
+RESIDENT_MEMORY_SCRIPT = """
+import numpy as np, psutil
+from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
+from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock
+from coengage.retrieval.live.activity_order import take_ordered_blocks
+from coengage.roles.server.versions.available_memory import configure_allocators
+
+def create_block(length):
+    activities = np.ones(length * ACTIVITY_BYTES.itemsize, np.uint8).view(ACTIVITY_BYTES)
+    return ActivityBlock(np.arange(length) // 400, np.ones((length, KEYS_PER_ACTIVITY), np.uint32), activities)
+
+configure_allocators()
+blocks, merged_blocks = [create_block(60_000) for _ in range(100)], []
+resident_sizes = [psutil.Process().memory_info().rss]
+for block in take_ordered_blocks(blocks, 1000):
+    merged_blocks.append(ActivityBlock(*map(np.array, block)))
+    resident_sizes.append(psutil.Process().memory_info().rss)
+print(max(resident_sizes) - resident_sizes[0], sum(len(block.offsets) for block in merged_blocks))
+"""
 
 
 def create_block(generator, length, offset_count):
@@ -26,8 +50,8 @@ def list_rows(blocks):
 
 @pytest.mark.parametrize("seed", range(50))
 def test_order_is_that_of_a_stable_sort(seed, monkeypatch):
-    monkeypatch.setattr(activity_order, "_PIECE_LENGTH", 5)
-    monkeypatch.setattr(activity_order, "_PIECES_PER_STEP", 2)
+    monkeypatch.setattr(activity_order, "_SAMPLE_INTERVAL", 5)
+    monkeypatch.setattr(activity_order, "_SAMPLES_PER_STEP", 2)
     generator = np.random.default_rng(seed)
     blocks = [create_block(generator, length, 20) for length in generator.integers(30, size=seed % 6)]
     expected, last_offset = sorted(list_rows(blocks), key=lambda row: row[0]), generator.integers(20)
@@ -43,3 +67,9 @@ def test_completing_a_large_segment_takes_less_than_twice_its_activities(tmp_pat
         initial_size = tracemalloc.get_traced_memory()[0]
         writer.complete_offset(500)
         assert tracemalloc.get_traced_memory()[1] < 1.5 * initial_size
+
+
+def test_resident_memory_of_merging_many_blocks_stays_within_the_loading_margin():
+    added_bytes, row_count = map(int, subprocess.check_output([sys.executable, "-c", RESIDENT_MEMORY_SCRIPT]).split())
+    assert row_count == 6_000_000
+    assert added_bytes < LOADING_MARGIN
