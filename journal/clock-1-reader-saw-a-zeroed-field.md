@@ -14,4 +14,5 @@ addresses, so no other process reads them.
 
 **Cost.** One temporary bytes object per assignment. It was not timed by itself.
 
-**Test.** `test_assignment_never_exposes_a_zeroed_field`.
+**Test.** `test_assignment_never_exposes_a_zeroed_field`. With a patched server that repeats the assignment 3,000 times, 13 of 3,122 batches
+differed before the fix, and 0 of 2,742 after it. None had exactly the ranking of the first failure.
