@@ -204,3 +204,14 @@ def test_copy_does_not_start_with_a_link_inside_the_etcd_directory(tmp_path, con
     shutil.copytree(tmp_path / "original", tmp_path / "copy", symlinks=True)
     with pytest.raises((AssertionError, InvalidInputError)), StorageCluster(tmp_path / "copy", 1, values):
         pass
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="final9-2: an original needs an owner file")
+def test_copy_does_not_start_with_the_linked_etcd_directory_of_an_original_without_an_owner_file(tmp_path, config):
+    values = {"cluster": config["cluster"]}
+    copy_cluster_with_link(tmp_path, values, "storage-0/etcd")
+    for name in "owner.json", "paths.json":  # Release 0.4.0 wrote neither.
+        for directory in "original", "copy":
+            (tmp_path / directory / "storage-0" / name).unlink()
+    with pytest.raises((AssertionError, InvalidInputError)), StorageCluster(tmp_path / "copy", 1, values):
+        pass
