@@ -14,7 +14,7 @@ from coengage.core.clock import SteadyClock
 from coengage.core.slots import get_shard_slots
 from coengage.events.timestamps import get_time_ms
 from coengage.events.validation import normalize_events
-from coengage.log.cut import open_cut
+from coengage.log.read.cut import open_cut
 from coengage.log.tail.tailer import LogTailer
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log, read_events, run_in_background

@@ -19,9 +19,9 @@ from coengage.build.pipeline import build_graph
 from coengage.config import parse_config
 from coengage.evaluation.synthetic import LOG_DURATION_MS, LiveTraffic, Population
 from coengage.events.tables import read_event_table
-from coengage.log.cut import LogCut
-from coengage.log.reader import Window
-from coengage.log.records import RecordType, replace_column
+from coengage.log.format.records import RecordType, replace_column
+from coengage.log.read.cut import LogCut
+from coengage.log.read.reader import Window
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
 from tests.support.memory_log import describe_segment
 

@@ -21,8 +21,8 @@ from coengage.config import Config
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
-from coengage.log.catalog import read_catalog
-from coengage.log.reader import SegmentReader
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.reader import SegmentReader
 from coengage.transport.files.client import FileClient
 from tests.support.cluster import LocalCluster
 

@@ -14,7 +14,7 @@ from coengage.etcd.client import EtcdClient
 from coengage.evaluation.synthetic import MIXED_TRAFFIC, Population
 from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.events.timestamps import get_time_ms
-from coengage.log.catalog import COMMIT_COUNTER_KEY
+from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY
 
 ROLES = ("storage", "etcd", "server", "request")
 

@@ -14,9 +14,9 @@ import uvloop
 
 from benchmarks.log_compaction import BATCH_SIZE, measure_reads
 from benchmarks.support.ingest_workload import generate_batch
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import open_cut
-from coengage.log.user_events import read_user_events
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.cut import open_cut
+from coengage.log.read.user_events import read_user_events
 from tests.support.archived_log import ArchivedLog, open_empty_log
 from tests.support.cluster_storage import StorageCluster
 from tests.support.s3 import run_s3_server

@@ -11,9 +11,9 @@ import psutil
 import uvloop
 
 from benchmarks.support.ingest_workload import generate_batch
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import LogCut, open_cut
 from coengage.log.maintenance.schedule import run_maintenance
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.cut import LogCut, open_cut
 from coengage.log.write.writer import LogWriter
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import ALL_SLOTS, open_log, read_events, run_in_background

@@ -16,7 +16,7 @@ from coengage.events.timestamps import get_time_ms
 from coengage.events.validation import normalize_events
 from coengage.index.formats import ITEM_IDS, ItemCounts
 from coengage.index.shard_files import ShardFiles
-from coengage.retrieval.live.counters import LEADER_COUNT
+from coengage.live.counters import LEADER_COUNT
 from coengage.retrieval.requests import Request
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 from tests.support.retrieval_reference import ReferenceEngine, ReferenceGraph

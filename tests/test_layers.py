@@ -8,7 +8,7 @@ import coengage
 PACKAGE_DIRECTORY = Path(coengage.__file__).parent
 BASE = {"config", "core", "jit"}
 NETWORK = BASE | {"etcd", "transport"}
-ALGORITHMS = BASE | {"events", "graph", "index", "model", "retrieval"}
+ALGORITHMS = BASE | {"events", "graph", "index", "live", "model", "retrieval"}
 ALLOWED_IMPORTS = {
     "jit": set(),
     "config": {"core"},
@@ -16,23 +16,54 @@ ALLOWED_IMPORTS = {
     "events": BASE,
     "graph": BASE | {"events"},
     "model": BASE | {"graph"},
-    "index": BASE | {"events", "graph"},
-    "retrieval": BASE | {"events", "index", "model"},
+    "index": BASE | {"events", "graph", "migrations"},
+    "retrieval": BASE | {"events", "index", "live", "model"},
+    "live": BASE
+    | {"events", "index"}
+    | {f"retrieval.{module}" for module in ("attributes", "graph", "messages", "profiles", "shard")},
+    "migrations": NETWORK | {"events", "index", "log.format", "roles.storage.etcd_wal"},
     "transport": BASE,
-    "etcd": NETWORK,
-    "log": NETWORK | {"events"},
+    "etcd": NETWORK | {"migrations"},
+    "log": NETWORK | {"events", "migrations"},
     "publication": NETWORK,
     "build": ALGORITHMS | NETWORK | {"publication"},
-    "roles.storage": NETWORK | {"events", "log", "publication"},
+    "roles.storage": NETWORK | {"events", "log", "migrations", "publication"},
     "roles.worker": NETWORK | {"build", "log"},
     "roles.controller": NETWORK | {"build", "events", "log", "publication"},
-    "roles.server": NETWORK | {"events", "index", "log", "publication", "retrieval"},
+    "roles.server": NETWORK | {"events", "index", "live", "log", "publication", "retrieval"},
     "client": {"core", "events"},
     "kafka": {"client", "core", "events"},
     "evaluation": ALGORITHMS | {"build", "recommender"},
     "cli": ALGORITHMS
     | NETWORK
     | {"build", "client", "evaluation", "kafka", "log", "publication", "recommender", "roles"},
+}
+# The sibling subpackages that each subpackage may import.
+ALLOWED_SIBLINGS = {
+    "log": {
+        "format": set(),
+        "embedded": {"format"},
+        "metadata": {"format", "maintenance.compaction_plan"},
+        "read": {"archive.bundle", "archive.store", "embedded", "format", "metadata", "relay.channel"},
+        "tail": {"format", "metadata", "read", "relay.channel"},
+        "write": {"archive", "format", "maintenance.compaction_plan", "metadata", "read", "relay.channel"},
+        "relay": {"format", "metadata", "read", "tail", "write"},
+        "maintenance": {"archive", "format", "metadata", "read", "write"},
+        "archive": {"format", "maintenance", "metadata", "read"},
+        "backup": {"archive", "format", "maintenance", "metadata", "read", "write"},
+    },
+    "roles.server": {
+        "runtime": set(),
+        "http": {"runtime"},
+        "shards": {"runtime", "versions"},
+        "feed": {"runtime", "shards", "versions"},
+        "versions": {"feed", "processes.process_pool", "runtime"},
+        "reads": {"http", "runtime", "shards", "versions"},
+        "app": {"http", "reads", "runtime", "shards"},
+        "batching": {"http", "reads", "runtime", "versions"},
+        "routing": {"app", "batching", "http", "processes.main_requests", "reads", "runtime"},
+        "processes": {"app", "batching", "http", "reads", "routing", "runtime", "shards", "versions"},
+    },
 }
 
 
@@ -56,3 +87,16 @@ def test_package_imports_only_allowed_packages(package):
     for path in PACKAGE_DIRECTORY.joinpath(*package.split(".")).rglob("*.py"):
         names = [name for name in list_imported_names(path) if name.count(".") > 1 and name.startswith("coengage.")]
         assert [name for name in names if not f"{name}.".startswith(allowed_prefixes)] == [], path
+
+
+@pytest.mark.parametrize("package", ALLOWED_SIBLINGS)
+def test_subpackages_import_only_allowed_siblings(package):
+    directory = PACKAGE_DIRECTORY.joinpath(*package.split("."))
+    assert {path.parent.name for path in directory.glob("*/__init__.py")} == set(ALLOWED_SIBLINGS[package])
+    assert {path.name for path in directory.glob("*.py")} <= {"__init__.py", "node.py"}
+    prefix = f"coengage.{package}."
+    for subpackage, siblings in ALLOWED_SIBLINGS[package].items():
+        allowed_prefixes = tuple(f"{prefix}{name}." for name in {subpackage, *siblings})
+        for path in (directory / subpackage).rglob("*.py"):
+            names = [name for name in list_imported_names(path) if name.startswith(prefix)]
+            assert [name for name in names if not f"{name}.".startswith(allowed_prefixes)] == [], path

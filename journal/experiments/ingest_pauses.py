@@ -14,7 +14,7 @@ from benchmarks.support.ingest_workload import generate_batch
 from coengage import AsyncClient
 from coengage.client.importer import CONCURRENT_BATCHES
 from coengage.etcd.client import EtcdClient
-from coengage.log.catalog import read_catalog
+from coengage.log.metadata.catalog import read_catalog
 from tests.support.cluster import LocalCluster
 
 BATCH_SIZE = 150_000

@@ -32,11 +32,11 @@ from coengage.core.clock import SteadyClock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.client import Compare, EtcdClient
-from coengage.log import reader
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import open_cut
+from coengage.log.format.segment import ROW_SCHEMA
 from coengage.log.maintenance.schedule import run_maintenance
-from coengage.log.segment import ROW_SCHEMA
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read import reader
+from coengage.log.read.cut import open_cut
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
 from coengage.transport.credentials import write_credentials

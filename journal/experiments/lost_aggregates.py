@@ -10,7 +10,7 @@ from pathlib import Path
 
 from coengage import Client
 from coengage.evaluation.synthetic import LiveTraffic, Population
-from coengage.log.location import Location
+from coengage.log.archive.location import Location
 from tests.support.cluster import LocalCluster
 from tests.support.waiting import wait_until
 

@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from coengage.build.local_build import build_locally
 from coengage.config import parse_config
 from coengage.events.validation import normalize_events
-from coengage.log.records import replace_column
+from coengage.log.format.records import replace_column
 
 HOUR_MS, RANDOM_EVENT_COUNT = 3_600_000, 100_000
 

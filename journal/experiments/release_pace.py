@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from coengage.core.files import describe_file
-from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.image import create_image
 

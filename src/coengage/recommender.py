@@ -34,10 +34,10 @@ from coengage.events.tables import ReadReport, list_sources, read_event_table
 from coengage.events.validation import validate_id
 from coengage.index.private_image import create_private_image, read_verified_file
 from coengage.index.shard_files import map_files
-from coengage.log.future_events import FutureEvents
-from coengage.log.item_records import ItemRecords, read_record_file
-from coengage.log.records import RecordType
-from coengage.log.tombstones import Tombstones, add_future_events, create_deletions, generate_hash_key
+from coengage.log.embedded.future_events import FutureEvents
+from coengage.log.embedded.item_records import ItemRecords, read_record_file
+from coengage.log.format.records import RecordType
+from coengage.log.format.tombstones import Tombstones, add_future_events, create_deletions, generate_hash_key
 from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.options import parse_options, parse_scenarios

@@ -7,8 +7,8 @@ import pytest
 
 from coengage import Recommender
 from coengage.index.histories import HISTORY_LIMIT
-from coengage.retrieval.live.counters import LEADER_COUNT
-from coengage.retrieval.live.user_events import MAX_LIVE_EVENTS
+from coengage.live.counters import LEADER_COUNT
+from coengage.live.user_events import MAX_LIVE_EVENTS
 from tests.support.live_events import NOW_MS
 
 USER_IDS = [f"user-{number}" for number in range(30)]
@@ -89,7 +89,7 @@ def test_removal_of_old_engagements_keeps_recent_live_counts():
 
 
 def test_item_with_a_live_user_stays_although_another_item_holds_its_counter(monkeypatch):
-    monkeypatch.setattr("coengage.retrieval.live.state.MAX_COUNTER_COUNT", 256)
+    monkeypatch.setattr("coengage.live.state.MAX_COUNTER_COUNT", 256)
     item_ids = list_ids("shared", 40)
     recommender = fit_events(create_events(["deleted"], item_ids))
     recommender.send_events(create_events(["remaining"], item_ids))

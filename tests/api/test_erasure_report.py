@@ -10,9 +10,9 @@ from pathlib import Path
 import pytest
 
 from coengage import Client
-from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.erasure import get_first_user_id_offset, read_erasure_state
-from coengage.log.status import read_log_status
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.status import read_log_status
 from tests.support.cluster import LocalCluster
 from tests.support.event_log import open_log
 from tests.support.waiting import wait_until, wait_until_async

@@ -5,7 +5,7 @@ import pytest
 from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.membership import Members, NodeInfo
-from coengage.log.status import ErasureStatus, LogStatus, StorageHealth, combine_log_status
+from coengage.log.metadata.status import ErasureStatus, LogStatus, StorageHealth, combine_log_status
 from coengage.publication.records import BuildStatus, ControllerStatus, ServerReport, ShardLoadState, VersionRecord
 from coengage.roles.server.app.health import ClusterState, list_problems
 from coengage.roles.server.app.monitoring_routes import ReadinessCheck

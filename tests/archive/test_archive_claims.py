@@ -12,8 +12,8 @@ from coengage.log.archive import claim
 from coengage.log.archive.archiver import Archiver
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import read_catalog
-from coengage.log.losses import encode_recovery
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.losses import encode_recovery
 from tests.support.archived_log import ALL_OFFSETS
 from tests.support.backups import back_up, read_backup_events
 from tests.support.waiting import wait_until_async

@@ -6,11 +6,11 @@ import pytest
 
 from coengage.core.errors import UnavailableError
 from coengage.log.archive.bundle import INDEX_COPY_SUFFIX, read_index
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import open_cut
 from coengage.log.maintenance.erasure import ERASURE_KEY, read_erasure_state
-from coengage.log.recovery import give_up_segments
-from coengage.log.status import read_log_status
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.recovery import give_up_segments
+from coengage.log.metadata.status import read_log_status
+from coengage.log.read.cut import open_cut
 from tests.support.archived_log import ALL_OFFSETS
 from tests.support.backups import back_up
 from tests.support.damaged_log import damage_archived_block, run_fast_maintenance, wait_for_damaged_names

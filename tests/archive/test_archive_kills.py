@@ -8,7 +8,7 @@ import signal
 
 import pytest
 
-from coengage.log.catalog import read_catalog
+from coengage.log.metadata.catalog import read_catalog
 from tests.support import archived_log
 from tests.support.archived_log import maintain_until_killed, open_empty_log
 

@@ -13,11 +13,11 @@ from coengage.cli.node_files import override_config
 from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
 from coengage.log.archive import archiver, store
+from coengage.log.archive.location import Location
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
-from coengage.log.catalog import read_catalog
-from coengage.log.location import Location
 from coengage.log.maintenance.merge_client import request_merge
+from coengage.log.metadata.catalog import read_catalog
 from coengage.transport.files.client import FileClient
 from tests.support.archived_log import open_empty_log
 from tests.support.cluster_storage import StorageCluster

@@ -8,10 +8,10 @@ import signal
 import pytest
 
 from coengage.log.archive import archiver
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import open_cut
 from coengage.log.maintenance import schedule
-from coengage.log.status import read_log_status
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.status import read_log_status
+from coengage.log.read.cut import open_cut
 from tests.support.archived_log import ALL_OFFSETS, intercept_steps
 from tests.support.event_log import run_in_background
 from tests.support.waiting import wait_until_async

@@ -6,11 +6,11 @@ from coengage.config import parse_config
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.log.archive.bundle import MAX_BUNDLE_BYTES, plan_bundle
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import Catalog
-from coengage.log.forecast import LogForecast, LogGrowth, forecast_limit, measure_growth
-from coengage.log.records import RecordType
-from coengage.log.segment import Segment
-from coengage.log.status import combine_log_status, read_log_status, read_storage_health
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import Segment
+from coengage.log.metadata.catalog import Catalog
+from coengage.log.metadata.forecast import LogForecast, LogGrowth, forecast_limit, measure_growth
+from coengage.log.metadata.status import combine_log_status, read_log_status, read_storage_health
 from coengage.roles.server.app.prometheus import collect_log_metrics
 from tests.support.event_log import open_log, start_maintenance
 from tests.support.waiting import wait_until_async

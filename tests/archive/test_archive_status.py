@@ -3,7 +3,7 @@
 import asyncio
 
 from coengage.log.maintenance.schedule import _Maintenance
-from coengage.log.status import read_log_status
+from coengage.log.metadata.status import read_log_status
 from tests.support.archived_log import open_empty_log
 from tests.support.cluster_storage import StorageCluster
 

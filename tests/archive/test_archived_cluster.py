@@ -4,7 +4,7 @@ import json
 import shutil
 
 from coengage import Client
-from coengage.log.location import Location
+from coengage.log.archive.location import Location
 from tests.support.cluster import LocalCluster, run_cli
 from tests.support.waiting import wait_until
 

@@ -8,13 +8,13 @@ from coengage.core.errors import UnavailableError
 from coengage.core.slots import compute_slot
 from coengage.log.archive import archiver
 from coengage.log.archive.bundle import read_index
+from coengage.log.archive.location import Location
 from coengage.log.archive.state import ArchiveState
 from coengage.log.backup import creation, restoration
-from coengage.log.catalog import BUNDLES_PREFIX, read_catalog
-from coengage.log.cut import open_cut
-from coengage.log.epoch import CommitRejectedError
-from coengage.log.location import Location
-from coengage.log.user_events import read_user_events
+from coengage.log.metadata.catalog import BUNDLES_PREFIX, read_catalog
+from coengage.log.metadata.epoch import CommitRejectedError
+from coengage.log.read.cut import open_cut
+from coengage.log.read.user_events import read_user_events
 from coengage.roles.server.app import user_routes
 from tests.support.archived_log import ALL_OFFSETS, open_empty_log
 from tests.support.backups import back_up, restore
@@ -250,7 +250,7 @@ async def test_cut_keeps_a_bundle_that_is_replaced_before_its_name_is_pinned(log
         return catalog
 
     await log.prepare_move_and_erasure()
-    monkeypatch.setattr("coengage.log.cut.read_catalog", erase_after_reading)
+    monkeypatch.setattr("coengage.log.read.cut.read_catalog", erase_after_reading)
     assert await log.read_all_rows() == log.get_expected_rows()
 
 

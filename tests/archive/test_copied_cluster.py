@@ -7,7 +7,7 @@ import pytest
 
 from coengage.cli.directory_history import update_history
 from coengage.core.errors import InvalidInputError
-from coengage.log.losses import RECOVERIES_PREFIX
+from coengage.log.metadata.losses import RECOVERIES_PREFIX
 from coengage.roles.storage.recovery import prepare_recovery
 from tests.support.archived_log import ALL_OFFSETS, ArchivedLog, open_empty_log
 from tests.support.backups import back_up

@@ -8,8 +8,8 @@ import pytest
 from coengage.cli.directory_history import update_history
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
-from coengage.log.losses import encode_recovery
-from coengage.log.status import read_original_directories
+from coengage.log.metadata.losses import encode_recovery
+from coengage.log.metadata.status import read_original_directories
 from coengage.roles.storage.recovery import prepare_recovery
 from coengage.transport.files.client import FileClient
 from tests.support.cluster_storage import StorageCluster

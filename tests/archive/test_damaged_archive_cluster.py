@@ -7,7 +7,7 @@ from coengage import Client
 from coengage.etcd.client import EtcdClient
 from coengage.log.archive.bundle import read_index
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import read_catalog
+from coengage.log.metadata.catalog import read_catalog
 from tests.archive.test_archived_cluster import get_log_status
 from tests.support.cluster import LocalCluster
 from tests.support.damaged_log import flip_bit

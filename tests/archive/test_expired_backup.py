@@ -2,9 +2,9 @@
 
 from unittest.mock import AsyncMock
 
-from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.retention import Retention
-from coengage.log.reader import Window
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.reader import Window
 from tests.support.archived_log import ALL_OFFSETS
 from tests.support.backups import back_up
 

@@ -6,9 +6,9 @@ import pytest
 
 from coengage.cli.node_files import override_config
 from coengage.events.timestamps import get_time_ms
-from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.future_times import correct_future_times
 from coengage.log.maintenance.schedule import run_maintenance
+from coengage.log.metadata.catalog import read_catalog
 from coengage.transport.cluster_clock import ClusterTime
 from tests.support.archived_log import ALL_OFFSETS
 from tests.support.event_log import FUTURE_MS, run_in_background

@@ -10,10 +10,10 @@ from coengage.cli.node_files import override_config
 from coengage.core.aggregates import RetentionRule, StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.log.archive.archiver import Archiver
-from coengage.log.catalog import read_catalog
 from coengage.log.maintenance import clock_gaps
 from coengage.log.maintenance.clock_gaps import ClockGaps
 from coengage.log.maintenance.compaction import Compactor
+from coengage.log.metadata.catalog import read_catalog
 from coengage.transport.cluster_clock import ClusterTime
 from tests.support.archived_log import ALL_OFFSETS
 from tests.support.waiting import wait_until_async

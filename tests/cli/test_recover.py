@@ -8,7 +8,7 @@ import pytest
 
 from coengage import AsyncClient
 from coengage.core.errors import UnavailableError
-from coengage.log.catalog import read_catalog
+from coengage.log.metadata.catalog import read_catalog
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from tests.faults.deployment import Deployment
 from tests.faults.process_faults import erase_disk, kill_node, restore_snapshot, save_snapshot

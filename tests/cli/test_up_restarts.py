@@ -17,7 +17,7 @@ from coengage.cli.local_cluster.process import NodeProcess
 from coengage.config import load_config, parse_config
 from coengage.config import source as source_module
 from coengage.core.tasks import cancel_tasks
-from coengage.roles.server import reloading
+from coengage.roles.server.processes import reloading
 from tests.support.waiting import wait_until
 
 

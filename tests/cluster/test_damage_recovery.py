@@ -9,7 +9,7 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import add_checksum
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import KNOWN_NODES_PREFIX, NODES_PREFIX, NodeInfo
-from coengage.log.status import STATUS_KEY
+from coengage.log.metadata.status import STATUS_KEY
 from coengage.roles.storage.etcd_wal import list_log_files
 from tests.cluster.test_etcd_database import alter_database, append_entries, flip_bit
 from tests.support.cluster import run_cli

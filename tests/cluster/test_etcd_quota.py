@@ -10,7 +10,7 @@ import pytest
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import CompactedRevisionError, Delete, EtcdClient, Put
-from coengage.log.records import RecordType
+from coengage.log.format.records import RecordType
 from coengage.log.write.conflict_check import MARKER_PREFIXES
 from coengage.roles.storage.etcd_binary import find_etcd
 from coengage.roles.storage.etcd_disk import EtcdDisk

@@ -13,7 +13,7 @@ from coengage.cli.node_files import override_config
 from coengage.core.errors import InvalidInputError
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.cluster_record import ForeignClusterError
-from coengage.log.losses import encode_recovery
+from coengage.log.metadata.losses import encode_recovery
 from tests.support.cluster_storage import StorageCluster, restore_old_disk, save_disk
 from tests.support.ports import reserve_ports
 from tests.support.waiting import wait_until

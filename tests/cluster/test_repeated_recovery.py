@@ -3,7 +3,7 @@
 import shutil
 
 from coengage.etcd.client import EtcdClient
-from coengage.log.recovery import request_recovery
+from coengage.log.metadata.recovery import request_recovery
 from coengage.publication.records import PublicationState
 from coengage.publication.store import PUBLICATION_KEY, decode_optional
 from coengage.transport.files.client import FileClient

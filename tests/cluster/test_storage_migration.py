@@ -14,7 +14,7 @@ import pytest
 
 from coengage.core.errors import CoengageError
 from coengage.core.files import write_atomically
-from coengage.roles.storage import migration
+from coengage.migrations import storage_directory as migration
 from coengage.roles.storage.etcd_wal import LogPosition
 from tests.support.cluster_storage import StorageCluster, connect_to_member
 

@@ -16,7 +16,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.ids import hash_ids
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import hash_columns, hash_events
-from coengage.log.retractions import EventRange
+from coengage.log.read.retractions import EventRange
 from coengage.publication.progress import BuildError
 from coengage.roles.controller.aggregate_update import sum_read_rows, update_aggregates
 from tests.support.graph_reference import ACKNOWLEDGED_AT, create_events, create_topic_events

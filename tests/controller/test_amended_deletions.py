@@ -1,6 +1,6 @@
 from coengage.config import parse_config
-from coengage.log.records import RecordType, add_slots
-from coengage.log.tombstones import add_future_events, create_amendments, create_deletions
+from coengage.log.format.records import RecordType, add_slots
+from coengage.log.format.tombstones import add_future_events, create_amendments, create_deletions
 from tests.controller.test_aggregates import DAY_MS, Builder
 from tests.support.graph_reference import ACKNOWLEDGED_AT, create_events
 from tests.support.memory_log import HASH_KEY, MemoryLog, describe_segment

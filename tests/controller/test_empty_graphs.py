@@ -10,7 +10,7 @@ from coengage import Client
 from coengage.core.errors import CoengageError
 from coengage.core.manifest import RowTotals
 from coengage.etcd.client import EtcdClient
-from coengage.log.retractions import EventRange
+from coengage.log.read.retractions import EventRange
 from coengage.publication.progress import BuildError
 from coengage.publication.store import SnapshotReader, encode_aggregates, read_aggregates
 from coengage.roles.controller.published_window import infer_after_offset

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from coengage.log.retractions import EventRange
+from coengage.log.read.retractions import EventRange
 from coengage.publication.progress import BuildError
 from tests.controller.test_aggregates import Builder, append_day
 from tests.controller.test_unused_types import append_impressions, create_config

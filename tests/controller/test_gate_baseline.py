@@ -7,7 +7,7 @@ import pytest
 
 from coengage.config import Config
 from coengage.core.manifest import GraphQuality
-from coengage.log.retractions import EventRange, Retraction
+from coengage.log.read.retractions import EventRange, Retraction
 from coengage.publication.records import BuildStatus, GraphFigures
 from coengage.roles.controller.build_runner import BuildRunner
 from coengage.roles.controller.quality_gate import exclude_retracted, list_deviations

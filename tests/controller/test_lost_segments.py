@@ -7,7 +7,7 @@ import pytest
 
 from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
-from coengage.log.losses import Loss
+from coengage.log.metadata.losses import Loss
 from coengage.publication.progress import BuildError
 from coengage.roles.controller.aggregate_update import sum_read_rows
 from tests.controller.test_aggregates import Builder, append_day

@@ -6,8 +6,8 @@ from unittest.mock import Mock
 import msgspec
 
 from coengage.core.errors import UnavailableError
-from coengage.log.retractions import EventRange
-from coengage.log.segment import INDEX_SUFFIX
+from coengage.log.format.segment import INDEX_SUFFIX
+from coengage.log.read.retractions import EventRange
 from coengage.publication.progress import BuildError
 from tests.controller.test_aggregates import Builder, append_day
 from tests.controller.test_event_copies import create_config

@@ -8,7 +8,7 @@ import pytest
 
 from coengage.core.resources import MemoryShortageError
 from coengage.etcd.client import Put
-from coengage.log.catalog import NEWEST_RETRACTION_KEY
+from coengage.log.metadata.catalog import NEWEST_RETRACTION_KEY
 from coengage.publication import switch
 from coengage.publication.progress import BuildError
 from coengage.publication.records import PublicationState, ServerReport, ShardLoadState, Snapshot, VersionRecord

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from coengage.log.catalog import NEWEST_RETRACTION_KEY
+from coengage.log.metadata.catalog import NEWEST_RETRACTION_KEY
 from coengage.publication.commands import roll_back
 from coengage.publication.records import RollbackRequest
 from coengage.publication.store import ROLLBACK_REQUEST_KEY, encode_record

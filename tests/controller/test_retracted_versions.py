@@ -4,9 +4,9 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from coengage.log.catalog import NEWEST_RETRACTION_KEY
-from coengage.log.records import RecordType
-from coengage.log.retractions import EventRange, Retraction, may_retract_cut
+from coengage.log.format.records import RecordType
+from coengage.log.metadata.catalog import NEWEST_RETRACTION_KEY
+from coengage.log.read.retractions import EventRange, Retraction, may_retract_cut
 from coengage.publication.store import read_manifest
 from coengage.roles.controller.switch_driver import RetractedGraphError
 from tests.support.memory_log import describe_segment

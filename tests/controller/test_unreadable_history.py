@@ -9,8 +9,8 @@ import pyarrow as pa
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.log.records import RecordType
-from coengage.log.retractions import EventRange, Retraction, exclude_retracted_segments
+from coengage.log.format.records import RecordType
+from coengage.log.read.retractions import EventRange, Retraction, exclude_retracted_segments
 from coengage.publication.progress import BuildError
 from tests.controller.test_aggregates import Builder, append_day
 from tests.controller.test_event_copies import create_config

@@ -15,7 +15,7 @@ import click
 import uvloop
 
 from coengage.config import parse_config
-from coengage.roles.server.pacing import BUSY_RESPONSE_RATE
+from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE
 from coengage.roles.storage.etcd_binary import find_etcd
 from tests.faults.checker import READ_KINDS, count_overlaps, get_statuses
 from tests.faults.cluster_faults import (

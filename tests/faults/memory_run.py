@@ -23,8 +23,8 @@ import pyarrow as pa
 from benchmarks.support.cluster_setup import list_processes
 from coengage import Client
 from coengage.core.ids import get_slots, hash_ids
-from coengage.retrieval.live.pool import PROTECTED_SECONDS
-from coengage.roles.server import kernel_compiler
+from coengage.live.pool import PROTECTED_SECONDS
+from coengage.roles.server.processes import kernel_compiler
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import GROUP_COUNT, generate_group_events, repeat_in_threads
 from tests.support.waiting import wait_until

@@ -58,7 +58,7 @@ MUTATIONS = {
     ),
     "short_window": Mutation(
         "saved_events",
-        "log/cut.py",
+        "log/read/cut.py",
         "now_ms - 1000 * seconds",
         "now_ms - 900 * seconds",
         "retention",
@@ -67,7 +67,7 @@ MUTATIONS = {
     ),
     "window_after_outage": Mutation(
         "saved_events",
-        "log/cut.py",
+        "log/read/cut.py",
         "Window(published_log_offset",
         "Window(1 << 60",
         "retention",
@@ -92,7 +92,7 @@ MUTATIONS = {
     ),
     "late_stale_flag": Mutation(
         "staleness",
-        "roles/server/retriever.py",
+        "roles/server/reads/retriever.py",
         "get_age() >",
         "get_age() - 1 >",
         fault=stop_builds_after_switch,
@@ -100,14 +100,14 @@ MUTATIONS = {
     ),
     "no_stale_refusal": Mutation(
         "staleness",
-        "roles/server/retriever.py",
+        "roles/server/reads/retriever.py",
         '== "refuse"',
         "is None",
         "refuse",
         fault=stop_builds_after_switch,
         node_groups=(("controller-0",),),
     ),
-    "ignored_hide": Mutation("hidden_items", "retrieval/live/writer.py", "key, is_hidden[row]", "key, False"),
+    "ignored_hide": Mutation("hidden_items", "live/writer.py", "key, is_hidden[row]", "key, False"),
     "ignored_attribute_removal": Mutation(
         "filters",
         "log/tail/attributes.py",
@@ -118,7 +118,7 @@ MUTATIONS = {
         "filters", "roles/server/versions/loaded_version.py", "config.pool_max_lag", "math.inf", "sharded"
     ),
     "ignored_directives": Mutation(
-        "deleted_users", "roles/server/versions/live_feed.py", "if chunk.deletions.num_rows:", "if False:"
+        "deleted_users", "roles/server/feed/live_feed.py", "if chunk.deletions.num_rows:", "if False:"
     ),
     "early_acknowledgement": Mutation(
         "monotonic_versions",
@@ -153,7 +153,7 @@ MUTATIONS = {
     ),
     "unflagged_neighbors": Mutation(
         "hidden_items",
-        "roles/server/retriever.py",
+        "roles/server/reads/retriever.py",
         '"pool_degraded": is_degraded',
         '"pool_degraded": False',
         fault=partition_node,
@@ -165,7 +165,9 @@ MUTATIONS = {
         "order[~shard.find_blocked(keys[order])]",
         "order",
     ),
-    "repeated_import": Mutation("saved_events", "log/tombstones.py", "is_saved_later & is_new", "is_saved_later"),
+    "repeated_import": Mutation(
+        "saved_events", "log/format/tombstones.py", "is_saved_later & is_new", "is_saved_later"
+    ),
     "clock_without_suspends": Mutation(  # A replay dates events too early by the suspends, of a pool window of 70 s.
         "pool",
         "log/tail/commit_times.py",
@@ -177,13 +179,13 @@ MUTATIONS = {
     ),
     "ignored_broadcast": Mutation(
         "broadcast",
-        "roles/server/versions/live_feed.py",
+        "roles/server/feed/live_feed.py",
         "await self._apply_frame(frame)\n        if not frame.is_last",
         "if not frame.is_last",
     ),
     "unreported_broadcast_lag": Mutation(
         "broadcast",
-        "roles/server/retriever.py",
+        "roles/server/reads/retriever.py",
         "self._is_lagging or self._is_pool_degraded",
         "self._is_lagging",
         fault=partition_from_servers,

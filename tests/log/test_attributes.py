@@ -12,12 +12,12 @@ from coengage.core.results import Item
 from coengage.events.attributes import MAX_ATTRIBUTE_COUNT
 from coengage.events.item_decoding import decode_items
 from coengage.events.item_validation import create_attribute_rows
-from coengage.log import reader as reader_module
 from coengage.log.backup import restoration
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import read_newest_offset
-from coengage.log.item_reader import read_hidden_items, read_item
 from coengage.log.maintenance import compaction_plan
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read import reader as reader_module
+from coengage.log.read.cut import read_newest_offset
+from coengage.log.read.item_reader import read_hidden_items, read_item
 from coengage.log.tail.attributes import AttributeTail
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader

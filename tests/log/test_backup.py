@@ -10,10 +10,10 @@ import msgspec
 import pytest
 
 from coengage.core.errors import CoengageError, CorruptFileError
+from coengage.log.archive.location import Location
 from coengage.log.backup import creation
 from coengage.log.backup.manifest import read_backup
-from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
-from coengage.log.location import Location
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, read_catalog
 from tests.support.backups import back_up, check_backup, flip_bit, read_backup_events
 from tests.support.cluster import run_cli
 from tests.support.waiting import wait_until_async

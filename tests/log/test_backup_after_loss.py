@@ -4,8 +4,8 @@ import pytest
 
 from coengage.core.errors import InvalidInputError
 from coengage.etcd.client import Delete
-from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
-from coengage.log.losses import encode_loss
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.metadata.losses import encode_loss
 from coengage.roles.storage.recovery import prepare_recovery
 from tests.support.backups import back_up, read_backup_events
 

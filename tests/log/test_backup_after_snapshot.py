@@ -5,9 +5,9 @@ import pytest
 
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.etcd.client import Delete, EtcdClient, Put
+from coengage.log.archive.location import Location
 from coengage.log.backup.manifest import read_backup, write_manifest
-from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
-from coengage.log.location import Location
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, read_catalog
 from tests.support.backups import back_up, read_backup_events
 
 COUNTERS_PREFIX = "/log/backups/"

@@ -8,12 +8,12 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from coengage.core.errors import InvalidInputError
+from coengage.log.archive.location import Location
 from coengage.log.backup import continuity
-from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
-from coengage.log.location import Location
 from coengage.log.maintenance.retention import Retention
-from coengage.log.reader import Window
-from coengage.log.retractions import EventRange
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.read.reader import Window
+from coengage.log.read.retractions import EventRange
 from tests.log.test_attributes import upsert_items
 from tests.support.backups import back_up, read_backup_events
 from tests.support.cluster_storage import StorageCluster

@@ -7,8 +7,8 @@ import pytest
 
 from coengage.core.errors import UnavailableError
 from coengage.core.files import describe_file
-from coengage.log.catalog import read_catalog
-from coengage.log.epoch import CommitRejectedError, start_epoch
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.epoch import CommitRejectedError, start_epoch
 from coengage.roles.storage.etcd_wal import list_log_files
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log

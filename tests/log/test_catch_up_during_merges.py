@@ -2,7 +2,7 @@
 
 import asyncio
 
-from coengage.log.catalog import read_catalog
+from coengage.log.metadata.catalog import read_catalog
 from coengage.roles.storage.segment_repair import SegmentRepairer
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.store import FileStore

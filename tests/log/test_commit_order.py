@@ -9,8 +9,8 @@ import pytest
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Put
-from coengage.log.item_reader import read_item
-from coengage.log.retractions import EventRange
+from coengage.log.read.item_reader import read_item
+from coengage.log.read.retractions import EventRange
 from coengage.log.write.origin import WriteOrigin
 from coengage.roles.server.app import retraction_routes
 from tests.log.test_attributes import upsert_items

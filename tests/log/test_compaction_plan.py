@@ -2,8 +2,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment, describe_blocks
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, RECENT_SEGMENT_COUNT, plan_merges
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment, describe_blocks
 
 
 def create_segment(offset, size, is_merged):

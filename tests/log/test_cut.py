@@ -10,10 +10,10 @@ from coengage.core.errors import UnavailableError
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.client import Range
 from coengage.events.checksum import format_checksum, hash_events
-from coengage.log import cut as cut_module
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import open_cut
 from coengage.log.maintenance.compaction import Compactor
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read import cut as cut_module
+from coengage.log.read.cut import open_cut
 from tests.support.clocks import shift_clock
 from tests.support.event_log import LEADER_KEY, read_cut
 from tests.support.waiting import wait_until_async
@@ -26,7 +26,7 @@ async def test_cut_is_unchanged_by_later_writes_and_compaction(log, monkeypatch)
         await log.collect_garbage()
         return catalog
 
-    monkeypatch.setattr("coengage.log.catalog.Range", functools.partial(Range, page_size=2))
+    monkeypatch.setattr("coengage.log.metadata.catalog.Range", functools.partial(Range, page_size=2))
     monkeypatch.setattr(cut_module, "read_catalog", compact_after_reading)
     for row_count in (2000, 3, 600):
         await log.append_events(row_count, backfill=row_count == 3)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from coengage.cli.node_files import override_config
-from coengage.log.cut import open_cut
+from coengage.log.read.cut import open_cut
 from tests.support.event_log import ALL_SLOTS
 
 TASK_MEMORY, ROW_COUNT = 1 << 20, 8000

@@ -6,9 +6,9 @@ import shutil
 import pytest
 
 from coengage.core.clock import SteadyClock
-from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
 from coengage.log.maintenance import schedule as maintenance
-from coengage.log.reader import SegmentReader
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.read.reader import SegmentReader
 from coengage.log.tail.tailer import LogTailer
 from coengage.transport.files.client import FileClient
 from tests.log.test_maintenance import corrupt_file, start_maintenance

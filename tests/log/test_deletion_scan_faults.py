@@ -11,7 +11,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.write_ids import generate_write_id
 from coengage.events.timestamps import get_time_ms
 from coengage.log.maintenance.deletion_completion import DeletionCompleter
-from coengage.log.reader import SegmentReader
+from coengage.log.read.reader import SegmentReader
 from coengage.log.write import user_scan
 from coengage.log.write.deletion_locks import DeletionLock, read_exclusive_locks
 from coengage.log.write.origin import WriteOrigin

@@ -8,10 +8,10 @@ import pytest
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.events.timestamps import get_time_ms
-from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.deletion_completion import DeletionCompleter
 from coengage.log.maintenance.erasure import read_erasure_state
-from coengage.log.reader import SegmentReader
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.reader import SegmentReader
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.deletion_locks import LOCKS_PREFIX, DeletionLock
 from coengage.log.write.origin import WriteOrigin

@@ -7,13 +7,13 @@ import pytest
 
 from coengage.core.errors import UnavailableError
 from coengage.core.files import describe_file
-from coengage.log.catalog import PIN_KEY, read_catalog
-from coengage.log.epoch import start_epoch
+from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.log.maintenance import merge_space
 from coengage.log.maintenance import schedule as maintenance
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import request_merge
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.metadata.catalog import PIN_KEY, read_catalog
+from coengage.log.metadata.epoch import start_epoch
 from coengage.transport.files.client import FileClient
 from tests.support.cluster_storage import StorageCluster
 from tests.support.event_log import open_log, start_maintenance

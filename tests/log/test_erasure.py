@@ -9,13 +9,13 @@ from msgspec.structs import replace
 
 from coengage.core.ids import hash_ids
 from coengage.events.schema import UNKNOWN_TIMESTAMP
-from coengage.log.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
-from coengage.log.cut import open_cut
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import Segment, decode_blocks, encode_merged_segment
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.erasure import MIN_BYTES_PER_SECOND, ErasureState, read_erasure_state
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor
-from coengage.log.records import RecordType
-from coengage.log.segment import Segment, decode_blocks, encode_merged_segment
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
+from coengage.log.read.cut import open_cut
 from tests.support.event_log import ALL_SLOTS, FUTURE_MS
 from tests.support.waiting import wait_until_async
 

@@ -13,8 +13,8 @@ from coengage.events.schema import MAX_TIMESTAMP, add_log_columns
 from coengage.events.timestamps import get_time_ms
 from coengage.events.validation import normalize_events
 from coengage.log.archive.bundle import describe_bundle
-from coengage.log.records import RecordType, remove_superseded
-from coengage.log.tombstones import Tombstones, add_future_events, create_deletions
+from coengage.log.format.records import RecordType, remove_superseded
+from coengage.log.format.tombstones import Tombstones, add_future_events, create_deletions
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.user_scan import UserScan
 from coengage.roles.server.app.event_routes import EventsQuery, send_events

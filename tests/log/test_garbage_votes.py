@@ -5,9 +5,9 @@ import base64
 import pytest
 
 from coengage.etcd.gateway import EtcdGateway
-from coengage.log.catalog import EPOCHS_PREFIX, PIN_KEY, SEGMENTS_PREFIX, read_catalog
-from coengage.log.epoch import get_name_revision, start_epoch
-from coengage.log.segment import WRITTEN_DIRECTORY
+from coengage.log.format.segment import WRITTEN_DIRECTORY
+from coengage.log.metadata.catalog import EPOCHS_PREFIX, PIN_KEY, SEGMENTS_PREFIX, read_catalog
+from coengage.log.metadata.epoch import get_name_revision, start_epoch
 from tests.support.waiting import wait_until_async
 
 

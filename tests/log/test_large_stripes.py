@@ -2,8 +2,8 @@
 
 import pyarrow as pa
 
-from coengage.log import reader
-from coengage.log.catalog import read_catalog
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read import reader
 
 
 async def test_large_stripe_is_split_by_its_decoded_size(log, monkeypatch):

@@ -10,8 +10,8 @@ from coengage.config.serving import ServingConfig
 from coengage.core.clock import SteadyClock
 from coengage.events.timestamps import get_time_ms
 from coengage.log.tail.tailer import LogTailer
+from coengage.roles.server.feed.live_feed import FeedResources
 from coengage.roles.server.versions import version_loader
-from coengage.roles.server.versions.live_feed import FeedResources
 from tests.log.test_tailer import Consumer
 from tests.support.clocks import shift_clock
 from tests.support.event_log import run_in_background

@@ -6,13 +6,13 @@ import pytest
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Range
-from coengage.log.catalog import read_catalog
 from coengage.log.maintenance import merge
 from coengage.log.maintenance import schedule as maintenance
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.merge_client import request_merge
-from coengage.log.reader import SegmentReader
-from coengage.log.status import read_log_status
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.status import read_log_status
+from coengage.log.read.reader import SegmentReader
 from coengage.log.write import backpressure
 from coengage.log.write.writer import LogWriter
 from tests.support.event_log import ALL_SLOTS, open_log, start_maintenance
@@ -132,7 +132,7 @@ async def test_full_catalog_refuses_events_but_not_deletions_without_a_controlle
 
 
 async def test_catalog_is_read_in_pages(log, monkeypatch):
-    monkeypatch.setattr("coengage.log.catalog.Range", functools.partial(Range, page_size=1))
+    monkeypatch.setattr("coengage.log.metadata.catalog.Range", functools.partial(Range, page_size=1))
     offsets = []
     for _ in range(4):
         await log.compact_log()

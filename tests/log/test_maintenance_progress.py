@@ -14,10 +14,10 @@ from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.files import describe_file
 from coengage.core.identity import ClusterIdentity
 from coengage.etcd.membership import read_members
-from coengage.log.catalog import read_catalog
-from coengage.log.epoch import start_epoch
 from coengage.log.maintenance import compaction, garbage, leaderless, schedule
-from coengage.log.status import read_log_status
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.epoch import start_epoch
+from coengage.log.metadata.status import read_log_status
 from coengage.publication.commands import read_status
 from coengage.roles.controller.schedule import FIRST_BUILD_MAX_DELAY, Schedule
 from coengage.roles.server.app.health import ClusterState, list_problems

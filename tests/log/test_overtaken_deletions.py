@@ -7,8 +7,8 @@ import pytest
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.log.epoch import Epoch
-from coengage.log.reader import SegmentReader
+from coengage.log.metadata.epoch import Epoch
+from coengage.log.read.reader import SegmentReader
 from coengage.log.write import user_scan
 from coengage.log.write.deletion_locks import LOCKS_PREFIX, DeletionLock
 from coengage.log.write.origin import WriteOrigin

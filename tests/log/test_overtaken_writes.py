@@ -8,9 +8,9 @@ import pytest
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.log.catalog import read_catalog
-from coengage.log.item_reader import read_item
-from coengage.log.records import RecordType
+from coengage.log.format.records import RecordType
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.item_reader import read_item
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.writer import LogWriter
 from coengage.roles.server.app import retraction_routes

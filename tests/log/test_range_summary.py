@@ -1,7 +1,7 @@
 import pytest
 
-from coengage.log import range_summary
-from coengage.log.retractions import EventRange
+from coengage.log.read import range_summary
+from coengage.log.read.retractions import EventRange
 
 
 async def test_count_is_exact_within_the_read_limit_and_estimated_beyond(log, monkeypatch):

@@ -7,9 +7,9 @@ import msgspec
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.log.epoch import start_epoch
-from coengage.log.relay import AppendRelay
-from coengage.log.relay_channel import APPEND_PATH, AppendResponse, RelayChannel
+from coengage.log.metadata.epoch import start_epoch
+from coengage.log.relay.channel import APPEND_PATH, AppendResponse, RelayChannel
+from coengage.log.relay.service import AppendRelay
 from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.writer import LogWriter

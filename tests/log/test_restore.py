@@ -7,12 +7,12 @@ import pytest
 
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
 from coengage.log.backup import restoration
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import read_newest_offset
-from coengage.log.hash_key import get_hash_key
-from coengage.log.reader import SegmentReader
-from coengage.log.records import RecordType, remove_superseded
-from coengage.log.retractions import EventRange
+from coengage.log.format.records import RecordType, remove_superseded
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.read.cut import read_newest_offset
+from coengage.log.read.reader import SegmentReader
+from coengage.log.read.retractions import EventRange
 from tests.support.backups import back_up, check_backup, empty_log, flip_bit, restore
 from tests.support.cluster import run_cli
 from tests.support.event_log import ALL_SLOTS, FUTURE_MS, open_log

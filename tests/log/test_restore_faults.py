@@ -9,14 +9,14 @@ import pytest
 
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
-from coengage.log.attribute_names import count_names, register_names
+from coengage.log.archive.location import Location
 from coengage.log.backup import manifest as manifests
 from coengage.log.backup.creation import back_up_log
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import open_cut
-from coengage.log.location import Location
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
-from coengage.log.restore_state import RESTORE_KEY
+from coengage.log.metadata.attribute_names import count_names, register_names
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.restore_state import RESTORE_KEY
+from coengage.log.read.cut import open_cut
 from coengage.log.write.quorum import QuorumUploader
 from tests.log.test_restore import get_expected_events, manifest, read_events, stop_after  # noqa: F401
 from tests.support.backups import back_up, check_backup, empty_log, restore

@@ -1,9 +1,9 @@
 """The log keeps every retraction, also one that a later one overrides."""
 
 from coengage.core.slots import SLOT_COUNT
-from coengage.log.catalog import read_catalog
-from coengage.log.reader import SegmentReader
-from coengage.log.retractions import EventRange, read_retractions
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.reader import SegmentReader
+from coengage.log.read.retractions import EventRange, read_retractions
 
 
 async def test_retractions_of_one_range_are_all_listed_before_and_after_a_merge(log):

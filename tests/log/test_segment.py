@@ -5,8 +5,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from coengage.events.validation import normalize_events
-from coengage.log.records import RecordType
-from coengage.log.segment import Segment, decode_blocks, describe_blocks, encode_merged_segment
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import Segment, decode_blocks, describe_blocks, encode_merged_segment
 from coengage.log.write.committer import encode_segment
 from coengage.log.write.writer import combine_batches
 

@@ -10,10 +10,10 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.events.schema import UNKNOWN_TIMESTAMP
 from coengage.events.timestamps import get_time_ms
-from coengage.log.catalog import read_catalog
-from coengage.log.epoch import Epoch, start_epoch
-from coengage.log.relay import AppendRelay
-from coengage.log.relay_channel import AppendRequest
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.epoch import Epoch, start_epoch
+from coengage.log.relay.channel import AppendRequest
+from coengage.log.relay.service import AppendRelay
 from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.committer import encode_segment
 from coengage.log.write.origin import WriteOrigin

@@ -10,7 +10,7 @@ from coengage.cli.node_files import override_config
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOTS_PER_STRIPE, compute_slot, get_shard_slots
-from coengage.log.reader import SegmentReader
+from coengage.log.read.reader import SegmentReader
 from coengage.log.tail import tailer as tailer_module
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
@@ -97,7 +97,7 @@ async def test_large_merged_segment_is_replayed_one_stripe_at_a_time(log, tailer
     for _ in range(3):
         await log.append_events(600)
     await log.compact_log()
-    monkeypatch.setattr("coengage.log.reader._GROUP_BYTES", 1)
+    monkeypatch.setattr("coengage.log.read.reader._GROUP_BYTES", 1)
     subscription, chunks, complete_offsets = tailer.subscribe(ALL_SLOTS, 0), [], [0]
 
     async def apply_chunk(chunk):

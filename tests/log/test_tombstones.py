@@ -7,9 +7,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.log import tombstones as tombstones_module
-from coengage.log.records import RecordType, remove_superseded, replace_column
-from coengage.log.tombstones import Tombstones, create_deletions, erase_user_ids
+from coengage.log.format import tombstones as tombstones_module
+from coengage.log.format.records import RecordType, remove_superseded, replace_column
+from coengage.log.format.tombstones import Tombstones, create_deletions, erase_user_ids
 
 HASH_KEY = bytes(range(32))
 USER_IDS, NUMBERS = st.sampled_from(["7", "007", "é", "x" * 256]), st.integers(1, 5)

@@ -5,10 +5,10 @@ import os
 from unittest.mock import AsyncMock, Mock
 
 from coengage.etcd.membership import read_members
-from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import list_segment_files
+from coengage.log.metadata.catalog import read_catalog
 from coengage.roles.controller import graph_file_monitor
 from coengage.roles.server.app import health
 from coengage.roles.storage import recovery

@@ -3,10 +3,10 @@
 import pytest
 
 from coengage.core.errors import InvalidInputError, UnavailableError
-from coengage.log.catalog import read_catalog
-from coengage.log.intact_reader import IntactBlockReader
-from coengage.log.losses import read_losses
-from coengage.log.recovery import give_up_segments
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.losses import read_losses
+from coengage.log.metadata.recovery import give_up_segments
+from coengage.log.read.intact_reader import IntactBlockReader
 from tests.support.backups import back_up
 from tests.support.damaged_log import flip_bit, get_block_slots, run_fast_maintenance, wait_for_damaged_names
 from tests.support.event_log import ALL_SLOTS

@@ -5,9 +5,9 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import read_newest_offset
 from coengage.log.maintenance import garbage
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.cut import read_newest_offset
 from coengage.log.write import commit_queue
 from coengage.log.write.backpressure import Backpressure
 from tests.support.event_log import open_log

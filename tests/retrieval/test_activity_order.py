@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 
 from coengage.core.resources import LOADING_MARGIN
-from coengage.retrieval.live import activity_order
-from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
-from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock
-from coengage.retrieval.live.writer import LiveWriter
+from coengage.live import activity_order
+from coengage.live.activities import KEYS_PER_ACTIVITY
+from coengage.live.activity_log import ACTIVITY_BYTES, ActivityBlock
+from coengage.live.writer import LiveWriter
 from coengage.retrieval.shard import Shard
 from tests.support.allocations import trace_allocations
 from tests.support.serving_files import create_catalog_graph, write_graph
@@ -19,9 +19,9 @@ from tests.support.serving_files import create_catalog_graph, write_graph
 # A separate process, because tracemalloc doesn't count freed memory that the heap retains.
 RESIDENT_MEMORY_SCRIPT = """
 import numpy as np, psutil
-from coengage.retrieval.live.activities import KEYS_PER_ACTIVITY
-from coengage.retrieval.live.activity_log import ACTIVITY_BYTES, ActivityBlock
-from coengage.retrieval.live.activity_order import take_ordered_blocks
+from coengage.live.activities import KEYS_PER_ACTIVITY
+from coengage.live.activity_log import ACTIVITY_BYTES, ActivityBlock
+from coengage.live.activity_order import take_ordered_blocks
 from coengage.roles.server.versions.available_memory import configure_allocators
 
 def create_block(length):

@@ -39,7 +39,7 @@ def test_item_can_be_hidden_before_its_first_event(deploy):
 
 
 def test_hides_apply_after_hidden_items_have_filled_the_live_state(deploy, monkeypatch):
-    monkeypatch.setattr("coengage.retrieval.live.state.MIN_ITEM_ARENA_SIZE", 0)
+    monkeypatch.setattr("coengage.live.state.MIN_ITEM_ARENA_SIZE", 0)
     deployment, hidden = deploy(engine_options={"live_bytes": 1 << 16}), [f"new-{number}" for number in range(5000)]
     deployment.send_events([("user-0", "visible"), ("user-1", "hidden-last")])
     deployment.hide_items([*hidden, "item-0", "hidden-last"])

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from coengage.retrieval.live.item_queues import MAX_EVICTED_COUNT
+from coengage.live.item_queues import MAX_EVICTED_COUNT
 from coengage.retrieval.requests import U2I2I, Request
 from tests.retrieval.test_replica_equality import apply_events, create_engine  # noqa: F401
 from tests.support.live_events import NOW_MS, create_deletions

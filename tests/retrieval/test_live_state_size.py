@@ -2,8 +2,8 @@
 
 import tracemalloc
 
+from coengage.live.writer import LiveWriter
 from coengage.retrieval.completeness import CompletenessCheck
-from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import U2U2I, Request
 from tests.support.allocations import trace_allocations
@@ -81,7 +81,7 @@ def test_catalog_without_events_leaves_the_memory_for_events(deploy):
 
 
 def test_upsert_whose_id_does_not_fit_flags_its_attribute(deploy, monkeypatch):
-    monkeypatch.setattr("coengage.retrieval.live.state.MIN_ITEM_ARENA_SIZE", 0, raising=False)
+    monkeypatch.setattr("coengage.live.state.MIN_ITEM_ARENA_SIZE", 0, raising=False)
     deployment = deploy(engine_options={"live_bytes": 1 << 16})
     deployment.set_attributes(LARGE_CATALOG | TENTS)
     assert deployment.recommend("reader", filter=CAMPING)["pool_degraded"]

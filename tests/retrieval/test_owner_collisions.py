@@ -7,7 +7,7 @@ import pytest
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.ids import hash_ids
-from coengage.retrieval.live.pool import OWNER_MASK
+from coengage.live.pool import OWNER_MASK
 from coengage.retrieval.requests import U2I2I, Request
 from tests.retrieval.test_replica_equality import POOL_REQUESTS, apply_events, create_engine  # noqa: F401
 from tests.support.live_events import NOW_MS, create_deletions

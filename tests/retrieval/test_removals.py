@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from coengage.index import histories, shard_files
-from coengage.index.migration import VERSION_2_HISTORY_LIMIT
+from coengage.migrations.serving_files import VERSION_2_HISTORY_LIMIT
 from coengage.retrieval.requests import U2U2I
 from tests.support.serving_files import Graph
 

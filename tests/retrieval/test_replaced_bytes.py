@@ -5,7 +5,7 @@ import random
 import pyarrow as pa
 import pytest
 
-from coengage.retrieval.live.writer import LiveWriter
+from coengage.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from tests.retrieval.conftest import Deployment
 from tests.support.attribute_reference import create_attributes

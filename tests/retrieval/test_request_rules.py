@@ -11,8 +11,8 @@ import pytest
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
+from coengage.live.writer import LiveWriter
 from coengage.retrieval import engine as engine_module
-from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.options import parse_options
 from coengage.retrieval.requests import U2I2I, Request

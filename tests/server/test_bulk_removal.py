@@ -6,9 +6,9 @@ import threading
 import pytest
 
 from coengage.core.resources import LOADING_MARGIN
+from coengage.live import removal_backlog
+from coengage.live.writer import LiveWriter
 from coengage.log.tail.tailer import LogChunk
-from coengage.retrieval.live import removal_backlog
-from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.requests import U2I2I
 from coengage.roles.server.versions import available_memory
 from tests.server import test_live_feed, test_user_removal

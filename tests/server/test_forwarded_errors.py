@@ -8,12 +8,12 @@ from unittest.mock import AsyncMock
 import pytest
 
 from coengage.events.schema import MAX_BODY_BYTES, MAX_ID_BYTES
-from coengage.retrieval.live.writer import LiveWriter
+from coengage.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import MAX_EXCLUDE_ITEMS, Request
-from coengage.roles.server import failover
 from coengage.roles.server.http.request_queue import create_batch
 from coengage.roles.server.http.responses import decode_status
+from coengage.roles.server.reads import failover
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 from coengage.roles.server.versions.routes import ShardRoute
 from coengage.roles.server.versions.state import ServingState

@@ -2,7 +2,7 @@
 
 from unittest.mock import AsyncMock
 
-from coengage.retrieval.live.writer import LiveWriter
+from coengage.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 from coengage.roles.server.versions.routes import ShardRoute

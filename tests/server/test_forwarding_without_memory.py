@@ -6,8 +6,8 @@ import httpx
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.roles.server.failover import ForwardedResponses
 from coengage.roles.server.http.responses import get_json_response_head
+from coengage.roles.server.reads.failover import ForwardedResponses
 from coengage.roles.server.versions.state import ServingState
 from tests.support.local_server import start_local_server
 

@@ -6,7 +6,7 @@ import pytest
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.roles.server import failover
+from coengage.roles.server.reads import failover
 
 
 async def test_sole_server_does_not_wait_for_the_next_probes(monkeypatch):

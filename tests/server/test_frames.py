@@ -5,7 +5,7 @@ from unittest.mock import Mock
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.roles.server.frames import FrameProtocol
+from coengage.roles.server.runtime.frames import FrameProtocol
 
 
 class FrameRecorder(FrameProtocol):

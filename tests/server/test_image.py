@@ -7,7 +7,7 @@ import pytest
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import describe_file
 from coengage.index.shard_files import map_files
-from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions import image as shard_image
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.image import create_image

@@ -3,7 +3,7 @@
 import pytest
 
 from coengage.log.tail.tailer import LogChunk
-from coengage.roles.server.versions.activity_streams import ActivitySender, ActivityStream
+from coengage.roles.server.feed.activity_streams import ActivitySender, ActivityStream
 from tests.server.test_live_feed import SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
 from tests.server.test_live_memory import list_requests, set_memory  # noqa: F401
 from tests.support.live_events import NOW_MS, create_deletions

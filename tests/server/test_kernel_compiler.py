@@ -6,12 +6,12 @@ import sys
 
 from benchmarks.support.cluster_setup import list_processes
 from coengage import Client
-from coengage.roles.server import kernel_compiler
+from coengage.roles.server.processes import kernel_compiler
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import generate_group_events
 
 COMPILE_SCRIPT = (
-    "from coengage.jit.compile import get_declared_types; from coengage.retrieval.live.pool import clear_pool; "
+    "from coengage.jit.compile import get_declared_types; from coengage.live.pool import clear_pool; "
     "clear_pool.compile(get_declared_types(clear_pool))"
 )
 
@@ -46,8 +46,9 @@ import asyncio, subprocess, sys
 from unittest.mock import AsyncMock
 from coengage.config import Config
 from coengage.jit.compile import get_declared_types
-from coengage.retrieval.live.pool import clear_pool
-from coengage.roles.server import kernel_compiler, node
+from coengage.live.pool import clear_pool
+from coengage.roles.server.processes import kernel_compiler
+from coengage.roles.server import node
 node._run_server = AsyncMock()
 asyncio.run(node.run_node(Config(node=dict(data_directory={str(tmp_path)!r})), None))
 print(kernel_compiler.can_fill_kernel_cache())

@@ -10,8 +10,8 @@ import pytest
 
 from coengage.core.clock import SteadyClock
 from coengage.core.tasks import cancel_tasks
-from coengage.retrieval.live.activity_log import ActivityFrame
-from coengage.roles.server.versions import activity_streams
+from coengage.live.activity_log import ActivityFrame
+from coengage.roles.server.feed import activity_streams
 from tests.server.test_live_feed import SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
 from tests.support.waiting import wait_until_async
 
@@ -64,7 +64,7 @@ async def test_timeout_is_short_only_while_a_complete_stream_is_current(
 
 async def test_long_new_ids_shorten_a_frame(cluster, monkeypatch):
     for name in "MAX_FRAME_LENGTH", "MAX_FRAME_BLOCK_COUNT":  # The fixture has lowered them.
-        monkeypatch.setattr(f"coengage.retrieval.live.activity_log.{name}", 100_000)
+        monkeypatch.setattr(f"coengage.live.activity_log.{name}", 100_000)
     server = await cluster.start_server(1)
     for offset in range(1, 9):
         item_ids = [f"{offset}-{index:0240}" for index in range(4000)]

@@ -2,7 +2,7 @@ import contextlib
 import os
 from unittest.mock import Mock
 
-from coengage.roles.server.listener import Acceptor, open_listener
+from coengage.roles.server.http.listener import Acceptor, open_listener
 
 
 async def test_the_accept_count_follows_the_time_that_connections_have_waited(monkeypatch):
@@ -12,7 +12,7 @@ async def test_the_accept_count_follows_the_time_that_connections_have_waited(mo
         acceptor, accept = Acceptor(copies, 0, Mock()), Mock()
 
         def count_accepts(now, waiting_count):
-            monkeypatch.setattr("coengage.roles.server.listener.time", Mock(monotonic=lambda: now))
+            monkeypatch.setattr("coengage.roles.server.http.listener.time", Mock(monotonic=lambda: now))
             accept.reset_mock()
             accept.side_effect = [None] * waiting_count + [BlockingIOError]
             acceptor._repeat_while_ready(accept)

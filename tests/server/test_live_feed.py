@@ -16,13 +16,13 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Rows
 from coengage.core.slots import compute_slot
+from coengage.live import activity_log
 from coengage.log.tail.tailer import LogChunk
-from coengage.retrieval.live import activity_log
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
-from coengage.roles.server.pacing import Pacer
-from coengage.roles.server.versions import live_feed
-from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, ActivityService
+from coengage.roles.server.feed import live_feed
+from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, ActivityService
+from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events

@@ -8,7 +8,7 @@ import pytest
 
 from coengage.publication.records import ShardLoadState
 from coengage.retrieval.shard import Shard
-from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.versions import available_memory, held_versions
 from tests.server.test_live_feed import GRAPH, SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
 from tests.server.test_live_memory import GIB, MIB, set_memory  # noqa: F401

@@ -6,10 +6,10 @@ from unittest.mock import Mock
 import pytest
 
 from coengage.core.errors import OverloadError, UnavailableError
+from coengage.roles.server.app.log_scans import MAX_QUEUED_SCANS, QUEUE_TIMEOUT, SCAN_TIMEOUT, limit_log_scans
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.http.route import RouteTable
-from coengage.roles.server.log_scans import MAX_QUEUED_SCANS, QUEUE_TIMEOUT, SCAN_TIMEOUT, limit_log_scans
-from coengage.roles.server.main_requests import MainProcessService
+from coengage.roles.server.processes.main_requests import MainProcessService
 from tests.support.clocks import use_virtual_time
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.request_processes import ControlledServer, start_server

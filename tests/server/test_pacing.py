@@ -5,7 +5,7 @@ import pytest
 
 from coengage.core.resources import read_core_count
 from coengage.jit.memory import HUGE_PAGE_SIZE, map_aligned_file
-from coengage.roles.server.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND, Pacer
+from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND, Pacer
 from coengage.roles.server.versions.allocator import MIN_RELEASE_BYTE_RATE, SharedFileAllocator
 from tests.support.clocks import use_virtual_time
 

@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 from coengage.roles.server.http.connection_group import MEMORY_BUDGET_BYTES
-from coengage.roles.server.metrics import Counter
+from coengage.roles.server.runtime.metrics import Counter
 from coengage.roles.server.versions.routes import ShardRoute
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.request_processes import start_server

@@ -3,7 +3,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from coengage.core.errors import UnavailableError
-from coengage.roles.server.main_requests import MainProcessService
+from coengage.roles.server.processes.main_requests import MainProcessService
 
 
 async def test_outage_does_not_replace_the_cause_of_a_failed_recovery():

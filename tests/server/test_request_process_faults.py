@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from coengage.config.serving import ServingConfig
-from coengage.roles.server import process_pool
+from coengage.roles.server.processes import process_pool
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 from coengage.roles.server.versions.routes import ShardRoute
 from tests.support.request_processes import start_server

@@ -13,7 +13,7 @@ import pytest
 
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
-from coengage.roles.server.metrics import LATENCY_BOUNDS, Counter
+from coengage.roles.server.runtime.metrics import LATENCY_BOUNDS, Counter
 from coengage.roles.server.versions.routes import ShardRoute
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.request_processes import start_server

@@ -5,7 +5,7 @@ import socket
 import pytest
 
 from coengage.core.errors import CoengageError
-from coengage.roles.server.listener import open_listener
+from coengage.roles.server.http.listener import open_listener
 
 
 async def test_port_is_reserved_but_refuses_connections_until_a_process_serves():

@@ -4,8 +4,8 @@ import asyncio
 from pathlib import Path
 from unittest.mock import Mock
 
+from coengage.roles.server.feed.activity_streams import ActivityStream
 from coengage.roles.server.versions import version_loader
-from coengage.roles.server.versions.activity_streams import ActivityStream
 from tests.server.test_full_state_blocks_next_graph import host  # noqa: F401
 from tests.server.test_live_feed import cluster  # noqa: F401
 from tests.support.waiting import wait_until_async

@@ -12,10 +12,10 @@ from coengage.config.ranking import RankingConfig
 from coengage.core.clock import read_clock
 from coengage.core.ids import hash_ids
 from coengage.core.slots import compute_slot
+from coengage.live import activity_log
+from coengage.live.pool import OWNER_MASK
+from coengage.live.writer import LiveWriter
 from coengage.log.tail.tailer import LogChunk
-from coengage.retrieval.live import activity_log
-from coengage.retrieval.live.pool import OWNER_MASK
-from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from tests.server import test_live_feed

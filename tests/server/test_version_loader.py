@@ -4,8 +4,8 @@ from unittest.mock import AsyncMock, Mock, create_autospec
 
 from coengage.config.serving import ServingConfig
 from coengage.core.tasks import cancel_tasks
+from coengage.roles.server.feed.live_feed import LiveFeed
 from coengage.roles.server.versions import version_loader
-from coengage.roles.server.versions.live_feed import LiveFeed
 
 
 async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(monkeypatch):

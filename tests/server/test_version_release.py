@@ -18,11 +18,11 @@ from coengage.core.resources import Memory
 from coengage.jit.memory import map_aligned_file
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.shard import Shard
-from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, ActivitySender, ActivityService
+from coengage.roles.server.feed.live_feed import FeedResources
+from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions import available_memory
-from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, ActivitySender, ActivityService
 from coengage.roles.server.versions.allocator import SharedFileAllocator
-from coengage.roles.server.versions.live_feed import FeedResources
 from coengage.roles.server.versions.version_loader import VersionLoader
 from tests.server.test_live_feed import GRAPH, create_chunk
 from tests.server.test_pacing import create_file, create_pacer

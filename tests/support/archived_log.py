@@ -10,9 +10,9 @@ from coengage.log.archive import archiver
 from coengage.log.archive.archiver import Archiver
 from coengage.log.archive.bundle import INDEX_COPY_SUFFIX, expand_bundles
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import read_catalog
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor
-from coengage.log.reader import SegmentReader
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.reader import SegmentReader
 from coengage.transport.files.client import FileClient
 from tests.support.event_log import ALL_SLOTS, RecordedLog, open_log
 from tests.support.waiting import wait_until_async

@@ -4,7 +4,7 @@ from coengage.events.schema import LOGGED_EVENT_SCHEMA
 from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.restoration import BackupReader, restore_log
 from coengage.log.backup.verification import verify_backup
-from coengage.log.records import RecordType
+from coengage.log.format.records import RecordType
 from tests.support.event_log import convert_to_tuples
 
 

@@ -11,7 +11,7 @@ from coengage.cli.node_files import override_config
 from coengage.config import parse_config
 from coengage.config.cluster import PORTS_PER_NODE
 from coengage.etcd.client import EtcdClient
-from coengage.log.status import read_storage_health
+from coengage.log.metadata.status import read_storage_health
 from coengage.roles.storage.etcd_binary import find_etcd
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.transport.files.client import FileClient

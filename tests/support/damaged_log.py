@@ -3,7 +3,7 @@
 import contextlib
 
 from coengage.log.maintenance import schedule
-from coengage.log.status import read_log_status
+from coengage.log.metadata.status import read_log_status
 from tests.support.event_log import ALL_SLOTS, run_in_background
 from tests.support.waiting import wait_until_async
 

@@ -12,12 +12,12 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, EtcdClient
 from coengage.events.schema import LOGGED_EVENT_SCHEMA
 from coengage.events.validation import normalize_events
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import open_cut
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.schedule import run_maintenance
-from coengage.log.reader import SegmentReader
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.cut import open_cut
+from coengage.log.read.reader import SegmentReader
 from coengage.log.write.writer import LogWriter
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient

@@ -16,13 +16,13 @@ from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.route import RouteTable
-from coengage.roles.server.metrics import METRICS_ROW_BYTES, SharedMetrics
-from coengage.roles.server.node_state import NodeState
-from coengage.roles.server.reads import ReadRunner
-from coengage.roles.server.retriever import Retriever
-from coengage.roles.server.router import Router
+from coengage.roles.server.reads.retriever import Retriever
+from coengage.roles.server.reads.runner import ReadRunner
+from coengage.roles.server.routing.router import Router
+from coengage.roles.server.runtime.metrics import METRICS_ROW_BYTES, SharedMetrics
+from coengage.roles.server.runtime.node_state import NodeState
+from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.shards.client import ShardClient
-from coengage.roles.server.shared_memory import SharedFile
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, VersionLocation, open_version
 from coengage.roles.server.versions.state import ServingState, SharedServingState
 from tests.support.serving_files import create_catalog_graph, write_graph

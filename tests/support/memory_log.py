@@ -8,11 +8,11 @@ import pyarrow.compute as pc
 
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.events.schema import add_log_columns
-from coengage.log.cut import LogCut, select_window
-from coengage.log.records import RecordType, add_slots
-from coengage.log.retractions import create_retraction, decode_retractions
-from coengage.log.segment import CommittedRows, Segment
-from coengage.log.tombstones import Tombstones, create_deletions
+from coengage.log.format.records import RecordType, add_slots
+from coengage.log.format.segment import CommittedRows, Segment
+from coengage.log.format.tombstones import Tombstones, create_deletions
+from coengage.log.read.cut import LogCut, select_window
+from coengage.log.read.retractions import create_retraction, decode_retractions
 
 HASH_KEY = b"key"
 

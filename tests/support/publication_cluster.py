@@ -14,7 +14,7 @@ from coengage.publication.store import encode_manifest
 from coengage.roles.controller.leadership import acquire_leadership
 from coengage.roles.controller.retraction_check import is_cut_retracted
 from coengage.roles.controller.switch_driver import SwitchDriver
-from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.reconciler import VersionReconciler
 from coengage.roles.server.versions.state import SharedServingState

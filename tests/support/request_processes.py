@@ -14,11 +14,11 @@ from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import Content
 from coengage.roles.server.http.route import RouteTable
-from coengage.roles.server.main_requests import MainProcessService
-from coengage.roles.server.metrics import SharedMetrics
 from coengage.roles.server.node import create_process_settings
-from coengage.roles.server.process_pool import ProcessPool
-from coengage.roles.server.shared_memory import SharedFile, map_shared_file
+from coengage.roles.server.processes.main_requests import MainProcessService
+from coengage.roles.server.processes.process_pool import ProcessPool
+from coengage.roles.server.runtime.metrics import SharedMetrics
+from coengage.roles.server.runtime.shared_memory import SharedFile, map_shared_file
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, VersionLocation
 from coengage.roles.server.versions.state import ServingState, SharedServingState
 from tests.support.http_socket import HttpSocket

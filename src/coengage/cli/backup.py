@@ -19,7 +19,7 @@ from coengage.etcd.client import EtcdClient
 from coengage.log.archive.store import has_running_calls
 from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.verification import ReportProgress, describe_losses, verify_backup
-from coengage.log.restore_state import read_restored_publication
+from coengage.log.metadata.restore_state import read_restored_publication
 from coengage.publication.commands import read_status
 from coengage.publication.records import GraphSummary
 from coengage.publication.store import read_aggregates

@@ -19,7 +19,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.files import write_atomically
 from coengage.etcd.client import EtcdClient, Range
 from coengage.etcd.cluster_record import ForeignClusterError
-from coengage.log.losses import RECOVERIES_PREFIX
+from coengage.log.metadata.losses import RECOVERIES_PREFIX
 
 # + the directory's name in the cluster + a random ID per start.
 # The value is the file that the start replaces, or _REJECTED.

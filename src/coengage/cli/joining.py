@@ -47,8 +47,8 @@ from coengage.etcd.cluster_record import (
     decode_cluster_record,
 )
 from coengage.etcd.membership import group_by_setting, read_members
-from coengage.log.catalog import SEGMENTS_PREFIX
-from coengage.log.segment import MERGED_DIRECTORY
+from coengage.log.format.segment import MERGED_DIRECTORY
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX
 from coengage.publication.store import MANIFESTS_PREFIX, get_build_suffix
 from coengage.transport.peer_transport import PeerTransport
 

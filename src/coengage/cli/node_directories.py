@@ -20,7 +20,7 @@ from coengage.core.directory_owner import (
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import TEMPORARY_SUFFIX, sync_directory
 from coengage.core.identity import ClusterIdentity, process_membership
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.transport.files.store import is_valid_name
 
 _FOREIGN_PREFIX = "foreign-"

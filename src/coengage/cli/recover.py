@@ -12,7 +12,7 @@ from coengage.cli.output import print_json
 from coengage.client.blocking_client import Client
 from coengage.config import Config
 from coengage.etcd.client import EtcdClient
-from coengage.log.recovery import Recovery, give_up_segments, request_recovery
+from coengage.log.metadata.recovery import Recovery, give_up_segments, request_recovery
 from coengage.transport.files.client import FileClient
 
 

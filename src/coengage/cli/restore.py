@@ -10,7 +10,7 @@ from coengage.cli.options import config_option, json_option
 from coengage.cli.output import format_cell, print_json
 from coengage.log.backup.restoration import BackupReader, restore_log
 from coengage.log.backup.verification import describe_losses
-from coengage.log.records import RecordType
+from coengage.log.format.records import RecordType
 
 
 @click.command()

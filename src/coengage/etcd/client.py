@@ -33,7 +33,6 @@ from coengage.etcd.gateway import (
     Result,
     UnknownOutcomeError,
 )
-from coengage.etcd.legacy_values import LegacyValueVotes
 from coengage.etcd.messages import (
     Compare,
     Delete,
@@ -49,6 +48,7 @@ from coengage.etcd.messages import (
     encode_operation,
     get_prefix_end,
 )
+from coengage.migrations.etcd_values import LegacyValueVotes
 from coengage.transport.addresses import ETCD_CLIENT_PORT_OFFSET
 from coengage.transport.hedging import Progress, run_hedged
 

@@ -20,8 +20,8 @@ from coengage.index.formats import (
     ItemCounts,
 )
 from coengage.index.histories import HISTORY_LIMIT
-from coengage.index.migration import convert_version_2, count_history_items
 from coengage.jit.memory import CACHE_LINE_SIZE, map_aligned_file
+from coengage.migrations.serving_files import convert_version_2, count_history_items
 
 
 class FilePart(NamedTuple):

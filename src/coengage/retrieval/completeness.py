@@ -4,13 +4,13 @@ from coengage.core.rows import Rows
 from coengage.index.encoded_ids import COPY_SIZE, encode_ids
 from coengage.jit.intrinsics import compile_entry, compile_inline
 from coengage.jit.types import Bytes, UInt8
+from coengage.live.state import LiveState
 from coengage.retrieval.attributes.conditions import (
     Conditions,
     create_conditions,
     names_incomplete_attribute,
     resolve_conditions,
 )
-from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.requests import Request
 
 

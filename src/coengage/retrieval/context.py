@@ -3,11 +3,11 @@
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.tables import Lookup
 from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt16, UInt32
+from coengage.live.state import LiveState
+from coengage.live.user_events import MAX_LIVE_EVENTS
 from coengage.retrieval.attributes.conditions import Conditions
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.graph_reads import Span
-from coengage.retrieval.live.state import LiveState
-from coengage.retrieval.live.user_events import MAX_LIVE_EVENTS
 from coengage.retrieval.messages import Outbox
 from coengage.retrieval.profiles import Profile
 from coengage.retrieval.requests import MAX_COUNT, MAX_LISTED_ITEMS

@@ -13,13 +13,13 @@ from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, MAX_ENCODED_SI
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, Int32, UInt8, UInt32
+from coengage.live.counters import SCALE_COUNT
 from coengage.model.fusion import FusionInputs
 from coengage.retrieval.attributes.conditions import create_conditions
 from coengage.retrieval.attributes.names import check_attribute_names
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList, SourceRange
 from coengage.retrieval.graph_reads import Span
-from coengage.retrieval.live.counters import SCALE_COUNT
 from coengage.retrieval.local_responses import LocalSteps
 from coengage.retrieval.messages import (
     MAX_MESSAGE_SIZE,

@@ -27,9 +27,9 @@ from coengage.jit.arrays import as_uint32, copy_elements, define_cast, fill_arra
 from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt32, get_size
+from coengage.live.items import is_bit_set
+from coengage.live.state import LiveState
 from coengage.retrieval.graph import Graph
-from coengage.retrieval.live.items import is_bit_set
-from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.messages import (
     FIND_NODES,
     HEADER_SIZE,

@@ -14,9 +14,9 @@ from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows, compute_offsets
 from coengage.index.formats import USER_IDS
+from coengage.live.writer import LiveWriter
 from coengage.retrieval.engine import Candidates, Engine
 from coengage.retrieval.explanation import explain
-from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.messages import Exchange, Finished, Result, advance_exchange
 from coengage.retrieval.neighbors import find_similar_items, find_similar_users
 from coengage.retrieval.requests import DEFAULT_COUNT, Envelope, Neighbors, Request

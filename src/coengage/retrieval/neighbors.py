@@ -10,10 +10,10 @@ from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
+from coengage.live.item_queues import MAX_QUEUE_COUNT, MAX_QUEUE_LEVEL, NEW_ITEM_FLAG, QUEUE_LENGTH
+from coengage.live.state import LiveState
 from coengage.retrieval.attributes.matching import find_permitted_rows
 from coengage.retrieval.attributes.names import check_attribute_names
-from coengage.retrieval.live.item_queues import MAX_QUEUE_COUNT, MAX_QUEUE_LEVEL, NEW_ITEM_FLAG, QUEUE_LENGTH
-from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Neighbors, Request, check_range
 from coengage.retrieval.shard import Shard, WeightedIndexes, read_bits

@@ -8,10 +8,10 @@ from coengage.index.tables import LOCAL, Lookup, find_nodes, find_part, get_code
 from coengage.jit.arrays import as_uint16, as_uint32, order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, UInt32, get_size
+from coengage.live.item_queues import get_queue_id
+from coengage.live.items import find_new_key
 from coengage.retrieval.context import Batch, Context, RequestState
 from coengage.retrieval.graph_reads import as_nodes
-from coengage.retrieval.live.item_queues import get_queue_id
-from coengage.retrieval.live.items import find_new_key
 from coengage.retrieval.messages import (
     FIND_NODES,
     HEADER_SIZE,

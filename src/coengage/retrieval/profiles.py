@@ -8,12 +8,12 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt32
 from coengage.jit.vectors import LANE_COUNT
+from coengage.live.id_map import NO_POSITION, Arena, prefetch_bucket, prefetch_first_node, prefetch_position
+from coengage.live.items import is_bit_set
+from coengage.live.pool import get_uncoded_cluster
+from coengage.live.state import LiveState
+from coengage.live.user_events import find_newest_block, get_block
 from coengage.retrieval.graph import Graph
-from coengage.retrieval.live.id_map import NO_POSITION, Arena, prefetch_bucket, prefetch_first_node, prefetch_position
-from coengage.retrieval.live.items import is_bit_set
-from coengage.retrieval.live.pool import get_uncoded_cluster
-from coengage.retrieval.live.state import LiveState
-from coengage.retrieval.live.user_events import find_newest_block, get_block
 
 _PREFETCHED_BLOCK_COUNT = 6
 _PREFETCHED_ITEM_COUNT = 256

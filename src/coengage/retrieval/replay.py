@@ -16,10 +16,10 @@ from coengage.events.replay_log import NO_ITEM, Indexes, ReplayLog
 from coengage.events.schema import add_log_columns
 from coengage.index.formats import ITEM_IDS
 from coengage.jit.types import Array, UInt8
+from coengage.live.writer import LiveWriter
 from coengage.model.fusion import FusionInputs
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.engine import Engine
-from coengage.retrieval.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.planning import open_batch, plan_list_reads
 from coengage.retrieval.requests import ALL_SOURCES

@@ -19,9 +19,9 @@ from coengage.jit.arrays import as_int64, as_uint16, as_uint32, copy_elements, g
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, is_likely
 from coengage.jit.types import Array, Bytes, Int32, Struct
 from coengage.jit.vectors import LANE_COUNT, define_record_store, load_vector, scale_lanes
+from coengage.live.items import get_new_id
 from coengage.retrieval.context import Batch, Context, RequestState
 from coengage.retrieval.graph_reads import Span
-from coengage.retrieval.live.items import get_new_id
 from coengage.retrieval.messages import READ_IDS, append_query, reset_outbox
 from coengage.retrieval.planning import take_reply_bytes
 from coengage.retrieval.requests import ALL_SOURCES, MAX_COUNT, Envelope

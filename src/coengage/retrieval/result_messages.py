@@ -7,8 +7,8 @@ from coengage.index.formats import ROW_PADDING
 from coengage.jit.arrays import as_int32, as_uint32, copy_elements, fill_array
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Bytes
+from coengage.live.items import write_new_ids
 from coengage.retrieval.context import Batch, Context
-from coengage.retrieval.live.items import write_new_ids
 from coengage.retrieval.requests import MAX_COUNT
 
 _DEGRADED_FLAG = 1 << 31

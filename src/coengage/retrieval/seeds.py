@@ -19,9 +19,9 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt32
 from coengage.jit.vectors import LANE_COUNT, find_last_lane
-from coengage.retrieval.live.id_map import NO_POSITION, prefetch_position
-from coengage.retrieval.live.state import LiveState
-from coengage.retrieval.live.user_events import (
+from coengage.live.id_map import NO_POSITION, prefetch_position
+from coengage.live.state import LiveState
+from coengage.live.user_events import (
     MAX_BLOCK_COUNT,
     MAX_LIVE_EVENTS,
     find_key,

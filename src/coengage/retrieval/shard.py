@@ -20,10 +20,10 @@ from coengage.index.shard_files import ShardFiles
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.memory import allocate_array, map_huge_pages, touch_resident_pages
 from coengage.jit.types import Array, UInt8, UInt32, get_dtype
+from coengage.live.items import write_new_ids
+from coengage.live.state import DEFAULT_LIVE_BYTES, map_live_state
 from coengage.retrieval.graph import create_graph
 from coengage.retrieval.graph_reads import READ_BLOCK_LENGTH, GraphReader, Span, answer_read
-from coengage.retrieval.live.items import write_new_ids
-from coengage.retrieval.live.state import DEFAULT_LIVE_BYTES, map_live_state
 from coengage.retrieval.messages import (
     FIND_NODES,
     READ_DEGREES,

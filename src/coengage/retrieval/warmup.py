@@ -14,19 +14,19 @@ from coengage.core.rows import Rows
 from coengage.index.encoded_ids import encode_ids
 from coengage.jit.compile import get_declared_types
 from coengage.jit.intrinsics import get_address
+from coengage.live.activities import apply_activities, translate_keys
+from coengage.live.activity_summary import summarize_activities
+from coengage.live.counters import load_item_counts
+from coengage.live.items import write_new_ids
+from coengage.live.pool import clear_pool
+from coengage.live.user_deletions import delete_users
+from coengage.live.user_updates import apply_user_events
+from coengage.live.writer import set_items_hidden, set_single_level
 from coengage.retrieval.attributes.matching import select_matching_rows
 from coengage.retrieval.attributes.updates import apply_attribute_rows
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.completeness import lacks_records_for_terms
 from coengage.retrieval.graph_reads import answer_read
-from coengage.retrieval.live.activities import apply_activities, translate_keys
-from coengage.retrieval.live.activity_summary import summarize_activities
-from coengage.retrieval.live.counters import load_item_counts
-from coengage.retrieval.live.items import write_new_ids
-from coengage.retrieval.live.pool import clear_pool
-from coengage.retrieval.live.user_deletions import delete_users
-from coengage.retrieval.live.user_updates import apply_user_events
-from coengage.retrieval.live.writer import set_items_hidden, set_single_level
 from coengage.retrieval.planning import open_batch, plan_list_reads
 from coengage.retrieval.response_json import plan_id_reads, write_responses
 from coengage.retrieval.result_messages import read_results, write_results

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from coengage.build.tuning.trials import CUTOFF_WEIGHTS
 from coengage.config.ranking import RankingConfig
 from coengage.events.replay_log import NO_ITEM, Indexes
-from coengage.retrieval.live.counters import SCALE_COUNT
+from coengage.live.counters import SCALE_COUNT
 from coengage.retrieval.replay import Replay, Variant
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT

@@ -32,12 +32,12 @@ from coengage.graph.budgets import get_list_budget
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import choose_index_bits, get_list_size
 from coengage.jit.types import UInt32, get_size
+from coengage.live.counters import ItemCounter
+from coengage.live.state import MAX_COUNTER_COUNT, UserActivity
+from coengage.live.user_events import LiveEvent
 from coengage.model.quantizer import get_level_sizes
-from coengage.retrieval.live.counters import ItemCounter
-from coengage.retrieval.live.state import MAX_COUNTER_COUNT, UserActivity
-from coengage.retrieval.live.user_events import LiveEvent
 from coengage.roles.controller.server_memory import estimate_version_memory
-from coengage.roles.server.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND
+from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND
 
 Terms = dict[str, float]
 

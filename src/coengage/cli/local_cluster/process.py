@@ -19,7 +19,7 @@ from coengage.config import Config, is_setting_variable, load_config
 from coengage.config.cluster import Role
 from coengage.config.source import has_source_changed, read_config_source, regenerate_config
 from coengage.core.errors import InvalidInputError
-from coengage.roles.server.reloading import (
+from coengage.roles.server.processes.reloading import (
     WRITE_FAILURE_VARIABLE,
     read_source_changes,
     set_write_failure,

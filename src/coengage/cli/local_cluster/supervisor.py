@@ -34,7 +34,7 @@ from coengage.core.files import write_atomically
 from coengage.etcd.client import EtcdClient
 from coengage.publication.commands import read_status
 from coengage.retrieval.options import parse_scenarios
-from coengage.roles.server.storage_outage import StorageOutageCheck
+from coengage.roles.server.app.storage_outage import StorageOutageCheck
 from coengage.transport.addresses import bind_port
 from coengage.transport.files.client import FileClient
 from coengage.transport.security import check_credentials, resolve_bind_address

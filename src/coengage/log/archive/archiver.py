@@ -31,10 +31,7 @@ from coengage.log.archive.garbage import ArchiveCollector
 from coengage.log.archive.relocation import clean_old_locations, record_location
 from coengage.log.archive.state import ArchiveState, read_archive_state
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import BUNDLES_PREFIX, Catalog, read_catalog
-from coengage.log.epoch import CommitRejectedError
-from coengage.log.hash_key import get_hash_key
-from coengage.log.losses import encode_loss, read_losses
+from coengage.log.format.segment import Segment
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, split_runs
 from coengage.log.maintenance.damage import KnownDamage, verify_on_nodes
 from coengage.log.maintenance.erasure import ERASURE_KEY, ErasureState, encode_erasure_state, read_erasure_state
@@ -42,10 +39,13 @@ from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import distribute_runs, request_merge
 from coengage.log.maintenance.merge_space import read_min_free_bytes
 from coengage.log.maintenance.retention import AggregateReader, Retention, select_expired_segments
-from coengage.log.reader import Window
-from coengage.log.restore_state import read_restore_state
-from coengage.log.segment import Segment
-from coengage.log.status import ArchiveStatus
+from coengage.log.metadata.catalog import BUNDLES_PREFIX, Catalog, read_catalog
+from coengage.log.metadata.epoch import CommitRejectedError
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.metadata.losses import encode_loss, read_losses
+from coengage.log.metadata.restore_state import read_restore_state
+from coengage.log.metadata.status import ArchiveStatus
+from coengage.log.read.reader import Window
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import CopyError
 

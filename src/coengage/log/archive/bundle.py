@@ -15,8 +15,8 @@ from coengage.core.files import compute_checksum
 from coengage.core.tasks import map_concurrently
 from coengage.events.checksum import CHECKSUM_MODULUS
 from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
-from coengage.log.records import RecordType
-from coengage.log.segment import BUNDLE_PREFIX, INDEX_SUFFIX, CommittedRows, Segment, unite_event_types
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import BUNDLE_PREFIX, INDEX_SUFFIX, CommittedRows, Segment, unite_event_types
 from coengage.transport.files.client import CopyError
 
 INDEX_COPY_SUFFIX = "-copy"  # No segment is readable without the index, so it is stored twice.

@@ -18,9 +18,9 @@ from coengage.core.directory_owner import CLAIM_FILE_NAME
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put, Range
 from coengage.log.archive.store import Archive
-from coengage.log.epoch import CommitRejectedError
-from coengage.log.losses import RECOVERIES_PREFIX
-from coengage.log.status import read_original_directories
+from coengage.log.metadata.epoch import CommitRejectedError
+from coengage.log.metadata.losses import RECOVERIES_PREFIX
+from coengage.log.metadata.status import read_original_directories
 from coengage.transport.files.client import CopyError
 
 # + a random ID per leader's term. The value is empty, or the version of a claim that was taken over.

@@ -26,11 +26,11 @@ from coengage.log.archive.bundle import (
 from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
 from coengage.log.archive.state import ArchiveState, read_archive_state
 from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
-from coengage.log.catalog import PIN_KEY, Catalog, read_bundles
-from coengage.log.epoch import get_name_revision
+from coengage.log.format.segment import BUNDLE_PREFIX, INDEX_SUFFIX, Segment
 from coengage.log.maintenance.damage import KnownDamage
-from coengage.log.running_writes import read_running_writes
-from coengage.log.segment import BUNDLE_PREFIX, INDEX_SUFFIX, Segment
+from coengage.log.metadata.catalog import PIN_KEY, Catalog, read_bundles
+from coengage.log.metadata.epoch import get_name_revision
+from coengage.log.metadata.running_writes import read_running_writes
 from coengage.transport.files.client import CopyError
 
 _SWEEP_INTERVAL = 3600.0  # Between listings of all directories, which find lost files and damaged indexes.

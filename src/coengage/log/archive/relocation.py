@@ -12,7 +12,7 @@ from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
 from coengage.log.archive.claim import is_archive_of_original, read_foreign_claim
 from coengage.log.archive.state import ArchiveState
 from coengage.log.archive.store import Archive
-from coengage.log.segment import BUNDLE_PREFIX
+from coengage.log.format.segment import BUNDLE_PREFIX
 from coengage.transport.files.client import MissingFileError
 
 UNREACHABLE_TIMEOUT = 7 * 86_400.0  # This long after the change, a location that fails counts as removed.

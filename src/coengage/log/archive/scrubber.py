@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from coengage.core.clock import read_clock
 from coengage.log.archive.bundle import get_directory, read_index
 from coengage.log.archive.store import Archive
-from coengage.log.segment import Segment
+from coengage.log.format.segment import Segment
 from coengage.transport.files.client import CopyError
 
 _MIN_BYTES_PER_SECOND = 2e6

@@ -10,9 +10,9 @@ from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put
 from coengage.log.archive.bundle import get_directory
 from coengage.log.archive.checkpoint import Checkpoint
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import BUNDLES_PREFIX, SEGMENTS_PREFIX
-from coengage.log.epoch import CommitRejectedError
-from coengage.log.segment import Segment
+from coengage.log.format.segment import Segment
+from coengage.log.metadata.catalog import BUNDLES_PREFIX, SEGMENTS_PREFIX
+from coengage.log.metadata.epoch import CommitRejectedError
 
 _STATE_KEY = "/log/archive"
 

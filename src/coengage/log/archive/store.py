@@ -16,8 +16,8 @@ from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputEr
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum
 from coengage.core.identity import ClusterIdentity
 from coengage.core.rows import Buffer
-from coengage.log.location import Location
-from coengage.log.running_writes import RunningWrites
+from coengage.log.archive.location import Location
+from coengage.log.metadata.running_writes import RunningWrites
 from coengage.transport.files.client import CopyError, MissingFileError
 
 Result = TypeVar("Result")

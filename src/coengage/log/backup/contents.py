@@ -12,8 +12,8 @@ from coengage.core.files import compute_checksum
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
 from coengage.events.schema import concatenate_events
-from coengage.log.records import ROW_SCHEMAS, RecordType, remove_superseded
-from coengage.log.segment import (
+from coengage.log.format.records import ROW_SCHEMAS, RecordType, remove_superseded
+from coengage.log.format.segment import (
     Block,
     MergedSegmentEncoder,
     Segment,
@@ -21,7 +21,7 @@ from coengage.log.segment import (
     decode_blocks,
     unite_event_types,
 )
-from coengage.log.tombstones import erase_user_ids
+from coengage.log.format.tombstones import erase_user_ids
 
 
 class SegmentContent(NamedTuple):

@@ -13,19 +13,19 @@ from coengage.config import Config
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
 from coengage.log.archive.bundle import expand_bundles
+from coengage.log.archive.location import Location
 from coengage.log.archive.store import Archive
 from coengage.log.backup.contents import SegmentContent, list_steps
 from coengage.log.backup.manifest import BackupFile, BackupManifest
 from coengage.log.backup.verification import read_segment
-from coengage.log.catalog import Catalog, read_catalog
-from coengage.log.hash_key import get_hash_key
-from coengage.log.legacy_directives import convert_directives
-from coengage.log.location import Location
+from coengage.log.format.records import ATTRIBUTE_KEY, KEY_COLUMNS, RecordType
+from coengage.log.format.segment import Segment
+from coengage.log.format.tombstones import Tombstones
 from coengage.log.maintenance.retention import get_max_age, read_expiry_time
-from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import ATTRIBUTE_KEY, KEY_COLUMNS, RecordType
-from coengage.log.segment import Segment
-from coengage.log.tombstones import Tombstones
+from coengage.log.metadata.catalog import Catalog, read_catalog
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.read.reader import SegmentReader, Window
+from coengage.migrations.directives import convert_directives
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient, MissingFileError
 

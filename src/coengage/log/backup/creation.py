@@ -14,6 +14,7 @@ from coengage.core.tasks import map_concurrently
 from coengage.etcd.client import EtcdClient, Put, Range
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.claim import read_foreign_claim
+from coengage.log.archive.location import Location
 from coengage.log.archive.store import Archive
 from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_segments
 from coengage.log.backup.continuity import has_backup_writes
@@ -29,17 +30,16 @@ from coengage.log.backup.manifest import (
     write_manifest,
 )
 from coengage.log.backup.verification import ReportProgress, read_segment
-from coengage.log.catalog import Catalog, read_catalog
-from coengage.log.hash_key import get_hash_key
-from coengage.log.location import Location
-from coengage.log.losses import read_loss_offsets
+from coengage.log.format.records import KEY_COLUMNS, RecordType
+from coengage.log.format.segment import MERGED_DIRECTORY, Segment, encode_merged_segment
+from coengage.log.format.tombstones import Tombstones
 from coengage.log.maintenance.deletion_completion import DeletionCompleter
-from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import KEY_COLUMNS, RecordType
-from coengage.log.restore_state import check_no_restore
-from coengage.log.segment import MERGED_DIRECTORY, Segment, encode_merged_segment
-from coengage.log.status import read_original_directories
-from coengage.log.tombstones import Tombstones
+from coengage.log.metadata.catalog import Catalog, read_catalog
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.metadata.losses import read_loss_offsets
+from coengage.log.metadata.restore_state import check_no_restore
+from coengage.log.metadata.status import read_original_directories
+from coengage.log.read.reader import SegmentReader, Window
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient, MissingFileError
 

@@ -24,10 +24,10 @@ import msgspec
 
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory
-from coengage.log.legacy_directives import ACTION_NAMES
-from coengage.log.location import Location
-from coengage.log.records import RecordType
-from coengage.log.segment import Segment
+from coengage.log.archive.location import Location
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import Segment
+from coengage.migrations.directives import ACTION_NAMES
 
 SEGMENT_SUFFIX = ".coengage-segment"
 _MANIFEST_SUFFIX, _MARKER_SUFFIX = ".coengage-manifest", ".coengage-started"

@@ -18,12 +18,18 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.log.archive.bundle import get_directory
+from coengage.log.archive.location import Location
 from coengage.log.archive.state import read_archive_state
-from coengage.log.attribute_names import NAMES_KEY, register_names
 from coengage.log.backup.contents import SegmentContent, reduce_records, rewrite_segments
 from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
 from coengage.log.backup.verification import ReportProgress, add_losses, describe_losses, read_segment
-from coengage.log.catalog import (
+from coengage.log.format.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, keep_last_rows, replace_column
+from coengage.log.format.segment import MERGED_DIRECTORY, encode_merged_segment
+from coengage.log.format.tombstones import Tombstones
+from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
+from coengage.log.maintenance.erasure_monitor import encode_erased_offset
+from coengage.log.metadata.attribute_names import NAMES_KEY, register_names
+from coengage.log.metadata.catalog import (
     BUNDLES_PREFIX,
     COMMIT_COUNTER_KEY,
     NEWEST_KEY,
@@ -31,18 +37,12 @@ from coengage.log.catalog import (
     TIMES_CHECKED_KEY,
     read_catalog,
 )
-from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
-from coengage.log.hash_key import encode_hash_key, get_hash_key
-from coengage.log.legacy_directives import convert_directives
-from coengage.log.location import Location
-from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
-from coengage.log.maintenance.erasure_monitor import encode_erased_offset
-from coengage.log.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, keep_last_rows, replace_column
-from coengage.log.restore_state import RESTORE_KEY, RESTORED_KEY, RestoreState
-from coengage.log.retractions import decode_retractions, remove_retracted
-from coengage.log.segment import MERGED_DIRECTORY, encode_merged_segment
-from coengage.log.tombstones import Tombstones
+from coengage.log.metadata.epoch import CommitRejectedError, Epoch, start_epoch
+from coengage.log.metadata.hash_key import encode_hash_key, get_hash_key
+from coengage.log.metadata.restore_state import RESTORE_KEY, RESTORED_KEY, RestoreState
+from coengage.log.read.retractions import decode_retractions, remove_retracted
 from coengage.log.write.quorum import QuorumUploader
+from coengage.migrations.directives import convert_directives
 from coengage.transport.files.client import FileClient
 
 _PART_BYTES = 4 << 20  # Smaller files share a commit up to this decoded size. A busy log has hundreds of them.

@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from typing import NamedTuple, TypeAlias
 
+from coengage.log.archive.location import Location
 from coengage.log.backup.contents import SegmentContent
 from coengage.log.backup.manifest import BackupFile, BackupManifest, list_missing_manifests, read_backup
-from coengage.log.location import Location
 
 ReportProgress: TypeAlias = Callable[[int, int], None]  # The finished and the total amount.
 

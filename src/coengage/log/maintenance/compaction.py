@@ -12,10 +12,8 @@ import structlog
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, Put
-from coengage.log.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
-from coengage.log.epoch import Epoch, end_epoch, start_epoch
-from coengage.log.hash_key import get_hash_key
-from coengage.log.losses import encode_loss
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import MERGED_DIRECTORY, Segment
 from coengage.log.maintenance.compaction_plan import (
     MAX_INPUT_COUNT,
     plan_attribute_merges,
@@ -27,9 +25,11 @@ from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state,
 from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import distribute_runs, request_merge
 from coengage.log.maintenance.retention import AggregateReader, Retention, select_expired_segments
-from coengage.log.reader import Window
-from coengage.log.records import RecordType
-from coengage.log.segment import MERGED_DIRECTORY, Segment
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, Catalog, read_catalog
+from coengage.log.metadata.epoch import Epoch, end_epoch, start_epoch
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.metadata.losses import encode_loss
+from coengage.log.read.reader import Window
 from coengage.log.write.user_scan import read_incomplete_offsets
 from coengage.transport.cluster_clock import ClusterClock
 

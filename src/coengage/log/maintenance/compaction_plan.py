@@ -4,8 +4,8 @@ import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
 
-from coengage.log.epoch import get_name_revision
-from coengage.log.segment import Segment
+from coengage.log.format.segment import Segment
+from coengage.log.metadata.epoch import get_name_revision
 
 MAX_MERGED_BYTES = 192 << 20  # About 6M events. A segment of half this size is merged again only in a long log.
 MAX_OLD_SEGMENT_BYTES = 8 * MAX_MERGED_BYTES

@@ -16,11 +16,11 @@ from coengage.etcd.client import Compare, Delete, EtcdClient
 from coengage.log.archive.bundle import get_directory, read_index
 from coengage.log.archive.scrubber import ArchiveScrubber
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import Catalog, read_catalog
-from coengage.log.losses import GIVE_UP_PREFIX
+from coengage.log.format.segment import Segment
 from coengage.log.maintenance.merge_client import request_verification
-from coengage.log.segment import Segment
-from coengage.log.status import DamagedSegment
+from coengage.log.metadata.catalog import Catalog, read_catalog
+from coengage.log.metadata.losses import GIVE_UP_PREFIX
+from coengage.log.metadata.status import DamagedSegment
 from coengage.transport.files.client import CopyError
 
 RECHECK_INTERVAL = 30.0

@@ -16,14 +16,14 @@ from coengage.core.clock import read_clock
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Delete, EtcdClient
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import read_catalog
-from coengage.log.hash_key import get_hash_key
-from coengage.log.intact_reader import IntactBlockReader
+from coengage.log.format.records import AMENDMENT_CUTOFF, RecordType, unite_future_events
+from coengage.log.format.segment import Segment
+from coengage.log.format.tombstones import Tombstones, add_future_events, create_amendments, limit_to_listed_events
 from coengage.log.maintenance.compaction_plan import MAX_INPUT_COUNT
-from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import AMENDMENT_CUTOFF, RecordType, unite_future_events
-from coengage.log.segment import Segment
-from coengage.log.tombstones import Tombstones, add_future_events, create_amendments, limit_to_listed_events
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.read.intact_reader import IntactBlockReader
+from coengage.log.read.reader import SegmentReader, Window
 from coengage.log.write.committer import Committer, encode_segment
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.user_scan import list_slot_ranges, may_have_later_events, read_incomplete_offsets

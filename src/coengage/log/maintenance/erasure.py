@@ -8,9 +8,9 @@ import msgspec
 from msgspec.structs import replace
 
 from coengage.etcd.client import EtcdClient, Put
-from coengage.log.catalog import Catalog
-from coengage.log.records import RecordType
-from coengage.log.segment import Segment
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import Segment
+from coengage.log.metadata.catalog import Catalog
 
 ERASURE_KEY = "/log/erasure"
 _LEGACY_PURGED_KEY = "/log/purged"  # `purged_offset` as a decimal number, up to release 0.4.0.

@@ -12,15 +12,15 @@ from coengage.config import Config
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.log.archive.state import read_archive_state
-from coengage.log.catalog import Catalog, read_catalog
-from coengage.log.epoch import get_name_revision
-from coengage.log.hash_key import get_hash_key
+from coengage.log.format.segment import Segment
 from coengage.log.maintenance.erasure import get_first_user_id_offset, read_erasure_state
 from coengage.log.maintenance.listing import list_segment_files
-from coengage.log.reader import SegmentReader, Window
-from coengage.log.running_writes import read_running_writes
-from coengage.log.segment import Segment
-from coengage.log.status import ErasureStatus
+from coengage.log.metadata.catalog import Catalog, read_catalog
+from coengage.log.metadata.epoch import get_name_revision
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.metadata.running_writes import read_running_writes
+from coengage.log.metadata.status import ErasureStatus
+from coengage.log.read.reader import SegmentReader, Window
 from coengage.transport.files.client import FileClient
 
 GraphCheck: TypeAlias = Callable[[int], Awaitable[bool]]  # Whether a disk may have a graph from before this offset.

@@ -7,8 +7,8 @@ import msgspec
 import structlog
 
 from coengage.etcd.client import Compare, EtcdClient, Put
-from coengage.log.catalog import BUNDLES_PREFIX, SEGMENTS_PREFIX, TIMES_CHECKED_KEY, read_catalog
-from coengage.log.restore_state import NO_RESTORE_CONDITION
+from coengage.log.metadata.catalog import BUNDLES_PREFIX, SEGMENTS_PREFIX, TIMES_CHECKED_KEY, read_catalog
+from coengage.log.metadata.restore_state import NO_RESTORE_CONDITION
 from coengage.transport.cluster_clock import ClusterClock
 
 _TOLERANCE_MS = 60_000

@@ -8,10 +8,10 @@ import structlog
 
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient, Range
-from coengage.log.catalog import PIN_KEY, SEGMENTS_PREFIX, Catalog, read_catalog
-from coengage.log.epoch import Epoch, end_epoch, get_name_revision, list_epochs
-from coengage.log.restore_state import read_restore_state
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.metadata.catalog import PIN_KEY, SEGMENTS_PREFIX, Catalog, read_catalog
+from coengage.log.metadata.epoch import Epoch, end_epoch, get_name_revision, list_epochs
+from coengage.log.metadata.restore_state import read_restore_state
 from coengage.transport.files.client import FileClient
 
 EPOCH_TIMEOUT = 180.0  # An epoch without a commit for this long is ended. It exceeds the timeout of a merge.

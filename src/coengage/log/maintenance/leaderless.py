@@ -9,12 +9,12 @@ from coengage.config import Config
 from coengage.core.errors import CoengageError
 from coengage.etcd.client import Compare, EtcdClient
 from coengage.etcd.membership import list_nodes
-from coengage.log.catalog import count_segments
+from coengage.log.format.segment import WRITTEN_DIRECTORY
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_INPUT_COUNT
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import list_segment_files
-from coengage.log.segment import WRITTEN_DIRECTORY
+from coengage.log.metadata.catalog import count_segments
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Sequence
 
 from coengage.core.errors import UnavailableError
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.transport.files.client import FileClient
 
 SECONDS_PER_SEGMENT = 1e-4  # Allowed for listing a file, or reading its descriptor.

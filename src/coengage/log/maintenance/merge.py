@@ -14,12 +14,18 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.events.schema import EVENT_SCHEMA
 from coengage.log.archive.store import Archive
-from coengage.log.intact_reader import IntactBlockReader
+from coengage.log.format.records import ATTRIBUTE_KEY, RecordType, remove_superseded
+from coengage.log.format.segment import (
+    CommittedRows,
+    MergedSegmentEncoder,
+    Segment,
+    choose_block_width,
+    unite_event_types,
+)
+from coengage.log.format.tombstones import Tombstones, erase_user_ids, limit_to_listed_events
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, MAX_OLD_SEGMENT_BYTES
-from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import ATTRIBUTE_KEY, RecordType, remove_superseded
-from coengage.log.segment import CommittedRows, MergedSegmentEncoder, Segment, choose_block_width, unite_event_types
-from coengage.log.tombstones import Tombstones, erase_user_ids, limit_to_listed_events
+from coengage.log.read.intact_reader import IntactBlockReader
+from coengage.log.read.reader import SegmentReader, Window
 from coengage.transport.files.client import FileClient
 
 _SLOTS_PER_STEP = 16  # Only this many slots of the inputs are decoded at a time.

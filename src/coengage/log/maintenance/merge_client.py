@@ -12,9 +12,9 @@ import structlog
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.log.format.segment import Segment
 from coengage.log.maintenance.compaction_plan import MAX_OLD_SEGMENT_BYTES
 from coengage.log.maintenance.merge import MergeRequest
-from coengage.log.segment import Segment
 from coengage.transport.peer_session import create_peer_session
 
 MERGE_PATH = "/v2/log/merges"

@@ -14,9 +14,9 @@ from coengage.config.cluster import compute_majority
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import Compare, Delete, EtcdClient
-from coengage.log.catalog import PIN_KEY
+from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
+from coengage.log.metadata.catalog import PIN_KEY
 from coengage.transport.files.client import FileClient
 
 STALL_TIMEOUT = 30.0  # The cut proceeds if merges free nothing for this long.

@@ -11,10 +11,10 @@ from coengage.config.build import EPOCHS_PER_WINDOW
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.clock import read_clock
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Put
-from coengage.log.cut import get_epoch_ms
+from coengage.log.format.segment import Segment
 from coengage.log.maintenance.clock_gaps import CLOCK_GAPS_KEY, update_clock_gaps
-from coengage.log.reader import Window
-from coengage.log.segment import Segment
+from coengage.log.read.cut import get_epoch_ms
+from coengage.log.read.reader import Window
 from coengage.transport.cluster_clock import ClusterClock
 
 AggregateReader: TypeAlias = Callable[[], Awaitable[StoredAggregates | None]]  # Of the newest published cut.

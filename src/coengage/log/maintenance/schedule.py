@@ -16,8 +16,6 @@ from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.log.archive.archiver import Archiver
-from coengage.log.catalog import Catalog
-from coengage.log.forecast import measure_growth
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.maintenance.damage import DamageMonitor, KnownDamage
@@ -27,7 +25,9 @@ from coengage.log.maintenance.future_times import correct_future_times
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import SECONDS_PER_SEGMENT, list_segment_files
 from coengage.log.maintenance.retention import AggregateReader, get_max_age
-from coengage.log.status import STATUS_KEY, LogStatus, read_log_status, read_storage_health, summarize_catalog
+from coengage.log.metadata.catalog import Catalog
+from coengage.log.metadata.forecast import measure_growth
+from coengage.log.metadata.status import STATUS_KEY, LogStatus, read_log_status, read_storage_health, summarize_catalog
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 

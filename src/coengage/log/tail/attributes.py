@@ -6,8 +6,8 @@ from collections.abc import Awaitable, Callable
 import pyarrow as pa
 
 from coengage.events.attributes import ATTRIBUTE_SCHEMA
-from coengage.log.catalog import Catalog
-from coengage.log.reader import SegmentReader, Window
+from coengage.log.metadata.catalog import Catalog
+from coengage.log.read.reader import SegmentReader, Window
 
 
 class AttributeTail:

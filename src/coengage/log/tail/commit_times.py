@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from coengage.core.clock import SteadyClock, read_clock
-from coengage.log.reader import Window
+from coengage.log.read.reader import Window
 from coengage.transport.cluster_clock import ClusterClock
 
 

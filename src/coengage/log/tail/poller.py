@@ -13,8 +13,8 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient, Range, RangeResult
-from coengage.log.catalog import COMMIT_COUNTER_KEY, RECENT_PREFIX, Catalog, decode_catalog, read_catalog
-from coengage.log.epoch import AttachedRead
+from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY, RECENT_PREFIX, Catalog, decode_catalog, read_catalog
+from coengage.log.metadata.epoch import AttachedRead
 
 _MAX_POLL_INTERVAL = 0.2
 _POLLS_PER_MAX_LAG = 5

@@ -21,11 +21,11 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
 from coengage.events.attributes import ATTRIBUTE_SCHEMA
 from coengage.events.schema import DELETION_SCHEMA, HIDE_SCHEMA, LOGGED_EVENT_SCHEMA, select_event_columns
-from coengage.log.catalog import Catalog, read_catalog
-from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import AMENDMENT_CUTOFF, RecordType, remove_superseded
-from coengage.log.relay_channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
-from coengage.log.retractions import Retraction, read_retractions, remove_retracted
+from coengage.log.format.records import AMENDMENT_CUTOFF, RecordType, remove_superseded
+from coengage.log.metadata.catalog import Catalog, read_catalog
+from coengage.log.read.reader import SegmentReader, Window
+from coengage.log.read.retractions import Retraction, read_retractions, remove_retracted
+from coengage.log.relay.channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 from coengage.log.tail.attributes import AttributeTail
 from coengage.log.tail.commit_times import PollHistory
 from coengage.log.tail.poller import Poll, SharedPolls

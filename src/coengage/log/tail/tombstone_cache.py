@@ -6,10 +6,10 @@ import copy
 import pyarrow as pa
 
 from coengage.etcd.client import EtcdClient
-from coengage.log.catalog import Catalog
-from coengage.log.hash_key import get_hash_key
-from coengage.log.reader import SegmentReader, Window
-from coengage.log.tombstones import Tombstones
+from coengage.log.format.tombstones import Tombstones
+from coengage.log.metadata.catalog import Catalog
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.read.reader import SegmentReader, Window
 
 _MAX_INLINE_EVENTS = 20_000
 

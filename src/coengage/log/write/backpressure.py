@@ -10,10 +10,10 @@ import msgspec
 
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
-from coengage.log.catalog import MAX_SEGMENT_COUNT, count_segments, read_catalog
+from coengage.log.format.segment import WRITTEN_DIRECTORY
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
-from coengage.log.segment import WRITTEN_DIRECTORY
-from coengage.log.status import STATUS_KEY, LogStatus
+from coengage.log.metadata.catalog import MAX_SEGMENT_COUNT, count_segments, read_catalog
+from coengage.log.metadata.status import STATUS_KEY, LogStatus
 
 MAX_UNMERGED_BYTES = 8 * MAX_MERGED_BYTES  # Enough to keep all merges busy.
 REFUSAL_BYTES = 2 * MAX_UNMERGED_BYTES  # Many concurrent batches can outrun compaction despite the delay.

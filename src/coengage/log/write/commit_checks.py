@@ -4,7 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 from coengage.etcd.client import Compare, Operation
-from coengage.log.segment import Segment
+from coengage.log.format.segment import Segment
 
 
 class CommitCheck(ABC):

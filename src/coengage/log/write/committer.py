@@ -9,11 +9,8 @@ import pyarrow as pa
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
-from coengage.log.catalog import COMMIT_COUNTER_KEY, NEWEST_DELETION_KEY, NEWEST_KEY, NEWEST_RETRACTION_KEY
-from coengage.log.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
-from coengage.log.records import RecordType
-from coengage.log.restore_state import NO_RESTORE_CONDITION, check_no_restore
-from coengage.log.segment import (
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import (
     WRITTEN_DIRECTORY,
     Segment,
     choose_block_width,
@@ -22,6 +19,9 @@ from coengage.log.segment import (
     find_max_timestamp,
     unite_event_types,
 )
+from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY, NEWEST_DELETION_KEY, NEWEST_KEY, NEWEST_RETRACTION_KEY
+from coengage.log.metadata.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
+from coengage.log.metadata.restore_state import NO_RESTORE_CONDITION, check_no_restore
 from coengage.log.write.commit_checks import CommitCheck, collect_conditions, collect_operations, refresh_checks
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.cluster_clock import ClusterClock

@@ -21,9 +21,9 @@ from coengage.core.errors import UnavailableError
 from coengage.core.ids import hash_ids
 from coengage.core.rows import compute_offsets
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, get_prefix_end
-from coengage.log.reader import SegmentReader
-from coengage.log.records import KEY_COLUMNS, RecordType
-from coengage.log.segment import Segment, omit_rows
+from coengage.log.format.records import KEY_COLUMNS, RecordType
+from coengage.log.format.segment import Segment, omit_rows
+from coengage.log.read.reader import SegmentReader
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.origin import CONCURRENCY_SECONDS, SettledWritesError, WriteOrigin
 from coengage.transport.cluster_clock import ClusterClock

@@ -22,7 +22,7 @@ from coengage.core.ids import hash_ids
 from coengage.core.rows import compute_offsets
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.events.schema import concatenate_events
-from coengage.log.segment import Segment
+from coengage.log.format.segment import Segment
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.transport.cluster_clock import ClusterClock
 

@@ -13,9 +13,9 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.events.schema import concatenate_events
-from coengage.log.hash_key import get_hash_key
-from coengage.log.records import RecordType
-from coengage.log.tombstones import add_future_events, create_deletions
+from coengage.log.format.records import RecordType
+from coengage.log.format.tombstones import add_future_events, create_deletions
+from coengage.log.metadata.hash_key import get_hash_key
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.commit_queue import Batch
 from coengage.log.write.committer import Committer

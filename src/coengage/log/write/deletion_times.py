@@ -7,7 +7,7 @@ import asyncio
 
 from coengage.core.clock import read_clock
 from coengage.etcd.client import Compare, Operation, Put, get_prefix_end
-from coengage.log.segment import Segment
+from coengage.log.format.segment import Segment
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.conflict_check import MarkerStore, create_marker_expiry
 

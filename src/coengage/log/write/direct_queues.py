@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from coengage.core.clock import read_clock
 from coengage.core.tasks import wait_for_event
-from coengage.log.records import RecordType, add_slots
+from coengage.log.format.records import RecordType, add_slots
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.commit_queue import Batch, CommitQueue, Group
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment

@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import compute_offsets
 from coengage.etcd.client import Compare, get_prefix_end
-from coengage.log.hash_key import get_hash_key
-from coengage.log.records import RecordType
-from coengage.log.tombstones import create_deletions
+from coengage.log.format.records import RecordType
+from coengage.log.format.tombstones import create_deletions
+from coengage.log.metadata.hash_key import get_hash_key
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.commit_queue import Batch
 from coengage.log.write.conflict_check import MarkerStore, has_common_key, hash_keys

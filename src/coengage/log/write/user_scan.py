@@ -23,10 +23,10 @@ from coengage.etcd.client import Compare, EtcdClient, Operation, Put
 from coengage.events.schema import concatenate_events
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import read_catalog
-from coengage.log.reader import SegmentReader, Window
-from coengage.log.records import ROW_SCHEMAS, RecordType, replace_column
-from coengage.log.segment import Segment
+from coengage.log.format.records import ROW_SCHEMAS, RecordType, replace_column
+from coengage.log.format.segment import Segment
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.reader import SegmentReader, Window
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.origin import CONCURRENCY_SECONDS
 from coengage.transport.files.client import FileClient

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
-from coengage.log.segment import Segment
+from coengage.log.format.segment import Segment
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.origin import SettledWritesError, WriteOrigin
 from coengage.transport.cluster_clock import ClusterTime

@@ -13,13 +13,13 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient, Put
 from coengage.events.schema import concatenate_events
-from coengage.log.attribute_names import register_names
-from coengage.log.cut import read_newest_offset
-from coengage.log.epoch import CommitRejectedError, Epoch, start_epoch
-from coengage.log.reader import SegmentReader
-from coengage.log.records import RecordType, add_slots
-from coengage.log.relay_channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
-from coengage.log.retractions import EventRange, create_retraction
+from coengage.log.format.records import RecordType, add_slots
+from coengage.log.metadata.attribute_names import register_names
+from coengage.log.metadata.epoch import CommitRejectedError, Epoch, start_epoch
+from coengage.log.read.cut import read_newest_offset
+from coengage.log.read.reader import SegmentReader
+from coengage.log.read.retractions import EventRange, create_retraction
+from coengage.log.relay.channel import APPEND_PATH, AppendRequest, AppendResponse, RelayChannel
 from coengage.log.write.backpressure import Backpressure
 from coengage.log.write.commands import save_command
 from coengage.log.write.commit_checks import CommitCheck

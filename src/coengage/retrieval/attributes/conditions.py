@@ -11,6 +11,7 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32
 from coengage.jit.vectors import LANE_COUNT
+from coengage.live.id_map import NO_POSITION, find_position, get_node
 from coengage.retrieval.attributes.store import (
     BITMAP_VALUE_COUNT,
     BITMAP_WORD_COUNT,
@@ -20,7 +21,6 @@ from coengage.retrieval.attributes.store import (
     contains_element,
     get_column,
 )
-from coengage.retrieval.live.id_map import NO_POSITION, find_position, get_node
 from coengage.retrieval.requests import MAX_COUNT, MAX_TERM_BYTES, MAX_TERM_COUNT
 
 _COLON, _DIGIT_ZERO = b":0"

@@ -8,8 +8,8 @@ from coengage.jit.arrays import as_uint32, copy_elements, define_view, order_mem
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Struct, UInt32, get_size
 from coengage.jit.vectors import LANE_COUNT, find_first_lane, find_last_lane, load_vector
+from coengage.live.id_map import NO_POSITION, allocate_bytes, get_bytes
 from coengage.retrieval.attributes.store import MAX_DISTINCT_VALUES, NUMBER_BITS, Attributes, get_column, has_value
-from coengage.retrieval.live.id_map import NO_POSITION, allocate_bytes, get_bytes
 
 _FIRST_CHUNK_LENGTH = 4
 _CHUNK_COUNT = 12

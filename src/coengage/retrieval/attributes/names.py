@@ -4,8 +4,8 @@ from collections.abc import Iterable
 
 from coengage.core.errors import InvalidInputError
 from coengage.events.attributes import normalize_name
+from coengage.live.id_map import read_node_id
 from coengage.retrieval.attributes.store import Attributes
-from coengage.retrieval.live.id_map import read_node_id
 from coengage.retrieval.requests import Request
 
 

@@ -16,7 +16,7 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import HUGE_PAGE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
 from coengage.jit.vectors import find_first_lane
-from coengage.retrieval.live.id_map import NO_POSITION, Arena, ArenaUsage, IdMap, get_node_id
+from coengage.live.id_map import NO_POSITION, Arena, ArenaUsage, IdMap, get_node_id
 
 NUMBER_BITS = 25  # A value's code is its attribute's number above this many bits of its own number.
 MAX_DISTINCT_VALUES = 1 << NUMBER_BITS

@@ -14,6 +14,9 @@ from coengage.jit.arrays import as_uint16, as_uint32, fill_array, order_memory, 
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
+from coengage.live.id_map import NO_POSITION, add_node, allocate_bytes, find_position, get_node, get_node_size
+from coengage.live.items import intern_new_item, is_bit_set, set_bit
+from coengage.live.state import LiveState
 from coengage.retrieval.attributes.members import MEMBER_RECORD_SIZE, add_member, get_member_header, remove_member
 from coengage.retrieval.attributes.store import (
     BITMAP_VALUE_COUNT,
@@ -29,9 +32,6 @@ from coengage.retrieval.attributes.store import (
     has_value,
     list_values,
 )
-from coengage.retrieval.live.id_map import NO_POSITION, add_node, allocate_bytes, find_position, get_node, get_node_size
-from coengage.retrieval.live.items import intern_new_item, is_bit_set, set_bit
-from coengage.retrieval.live.state import LiveState
 from coengage.retrieval.messages import Exchange, Node
 from coengage.retrieval.shard import Shard
 

@@ -12,8 +12,7 @@ from coengage.jit.float_lanes import OCTAVE, ONE_BITS, convert_to_floats, fill_f
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Array, Float32, Int32
 from coengage.jit.vectors import LANE_COUNT, load_vector, replace_lanes, store_vector
-from coengage.retrieval.context import Context, Fusion, RequestState
-from coengage.retrieval.live.counters import (
+from coengage.live.counters import (
     LOG_UNIT,
     SCALE_COUNT,
     encode_count,
@@ -21,6 +20,7 @@ from coengage.retrieval.live.counters import (
     get_log_counts,
     prefetch_counter,
 )
+from coengage.retrieval.context import Context, Fusion, RequestState
 from coengage.retrieval.scoring.selection import TOTAL_SCORE, get_result_position
 from coengage.retrieval.sources.table import SOURCES
 

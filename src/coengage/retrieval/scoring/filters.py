@@ -12,10 +12,10 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Int32, UInt8, UInt32
 from coengage.jit.vectors import LANE_COUNT, load_vector, number_lanes, replace_lanes, store_vector
+from coengage.live.items import LiveItems, is_bit_set
 from coengage.retrieval.attributes.matching import filter_entries
 from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.graph import Graph
-from coengage.retrieval.live.items import LiveItems, is_bit_set
 from coengage.retrieval.requests import DEFAULT_COUNT
 from coengage.retrieval.scoring.accumulator import Accumulator
 from coengage.retrieval.scoring.selection import SCORE_SHIFT, get_result_position, select_results

@@ -30,9 +30,9 @@ from coengage.jit.vectors import (
     replace_lanes,
     store_vector,
 )
+from coengage.live.counters import get_counter
 from coengage.model.fusion import FusionInputs
 from coengage.retrieval.context import Context, Fusion, RequestState
-from coengage.retrieval.live.counters import get_counter
 from coengage.retrieval.requests import ALL_SOURCES
 from coengage.retrieval.scoring.accumulator import POSITION_COUNT, normalize_values, reset_accumulator, stage_keys
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT, COLUMN_LENGTH, FIRST_ROW, get_column, write_features

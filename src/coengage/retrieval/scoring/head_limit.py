@@ -4,9 +4,9 @@ from coengage.jit.arrays import copy_elements
 from coengage.jit.intrinsics import compile_helper
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Int32, UInt8, UInt32
+from coengage.live.items import LiveItems, is_bit_set, set_bit
 from coengage.retrieval.attributes.matching import admit_item
 from coengage.retrieval.context import Context, HeadQueue, RequestState
-from coengage.retrieval.live.items import LiveItems, is_bit_set, set_bit
 from coengage.retrieval.requests import ALL_SOURCES
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 from coengage.retrieval.scoring.filters import MAX_HEAD_ITEM_COUNT, get_head_quota

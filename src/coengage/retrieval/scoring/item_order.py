@@ -2,8 +2,8 @@
 
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Array
-from coengage.retrieval.live.item_queues import get_queue_id
-from coengage.retrieval.live.items import LiveItems
+from coengage.live.item_queues import get_queue_id
+from coengage.live.items import LiveItems
 from coengage.retrieval.scoring.accumulator import POSITION_COUNT, Accumulator
 
 

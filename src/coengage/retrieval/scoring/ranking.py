@@ -9,14 +9,14 @@ from coengage.index.histories import get_history_items, view_history_header
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_helper
 from coengage.jit.types import Array, UInt32
+from coengage.live.id_map import NO_POSITION
+from coengage.live.items import is_bit_set
+from coengage.live.user_events import MAX_BLOCK_COUNT, get_block, get_block_keys
 from coengage.retrieval.attributes.conditions import are_conditions_current, resolve_conditions
 from coengage.retrieval.attributes.matching import admit_entries, list_limited_values
 from coengage.retrieval.attributes.members import MAX_MEMBER_COUNT
 from coengage.retrieval.completeness import lacks_records
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
-from coengage.retrieval.live.id_map import NO_POSITION
-from coengage.retrieval.live.items import is_bit_set
-from coengage.retrieval.live.user_events import MAX_BLOCK_COUNT, get_block, get_block_keys
 from coengage.retrieval.planning import resolve_added_items
 from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT, FALLBACK
 from coengage.retrieval.scoring.accumulator import (

@@ -8,8 +8,7 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.types import Array
 from coengage.jit.vectors import ALL_LANES, count_lanes
-from coengage.retrieval.context import Context, RequestState
-from coengage.retrieval.live.pool import (
+from coengage.live.pool import (
     BLOCK_LENGTH,
     MAX_POOL_LEVEL,
     PROTECTED_SECONDS,
@@ -21,6 +20,7 @@ from coengage.retrieval.live.pool import (
     load_block,
     prefetch_block,
 )
+from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.requests import U2U2I
 from coengage.retrieval.scoring.accumulator import (
     Accumulator,

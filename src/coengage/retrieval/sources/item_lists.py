@@ -8,8 +8,8 @@ import numpy as np
 from coengage.index.lists import prefetch_entries, view_list_header
 from coengage.jit.arrays import prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.live.item_queues import get_queue_id
 from coengage.retrieval.context import Context, RequestState
-from coengage.retrieval.live.item_queues import get_queue_id
 from coengage.retrieval.planning import is_new_seed
 from coengage.retrieval.requests import MAX_SEED_ITEMS, U2I2I
 from coengage.retrieval.scoring.accumulator import (

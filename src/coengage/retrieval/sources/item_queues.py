@@ -7,14 +7,14 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.vectors import LANE_COUNT, count_lanes, load_halves
-from coengage.retrieval.context import Context, RequestState
-from coengage.retrieval.live.item_queues import (
+from coengage.live.item_queues import (
     MAX_QUEUE_LEVEL,
     QUEUE_LENGTH,
     ItemQueues,
     get_queue_start,
     get_queue_tag,
 )
+from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.requests import U2I2I
 from coengage.retrieval.scoring.accumulator import normalize_values
 from coengage.retrieval.seeds import MAX_QUEUE_SEEDS

@@ -2,8 +2,8 @@
 
 from coengage.index.formats import FUSED_POPULAR_LENGTH
 from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.live.items import is_bit_set
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
-from coengage.retrieval.live.items import is_bit_set
 from coengage.retrieval.requests import FALLBACK, MAX_COUNT
 from coengage.retrieval.scoring.accumulator import (
     stage_weighted_keys,

@@ -8,8 +8,8 @@ import numpy as np
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Array, UInt32
 from coengage.jit.vectors import LANE_COUNT, load_halves, replace_lanes, store_vector
+from coengage.live.counters import LEADER_COUNT, LOG_UNIT, SCALE_COUNT, encode_count, get_counter
 from coengage.retrieval.context import Context, RequestState
-from coengage.retrieval.live.counters import LEADER_COUNT, LOG_UNIT, SCALE_COUNT, encode_count, get_counter
 from coengage.retrieval.requests import FALLBACK
 from coengage.retrieval.scoring.accumulator import reset_accumulator, stage_weighted_keys, sum_entries
 from coengage.retrieval.scoring.filters import remove_blocked

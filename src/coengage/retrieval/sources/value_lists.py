@@ -7,10 +7,7 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Float32, UInt32
 from coengage.jit.vectors import LANE_COUNT, fill_lanes, load_halves, store_vector
-from coengage.retrieval.attributes.members import MAX_MEMBER_COUNT, copy_members, get_member_header, get_popular_rank
-from coengage.retrieval.attributes.store import MAX_DISTINCT_VALUES, NUMBER_BITS, get_column, has_value
-from coengage.retrieval.context import Context, ValueList, ValueLists
-from coengage.retrieval.live.counters import (
+from coengage.live.counters import (
     LEADER_COUNT,
     LOG_UNIT,
     SCALE_COUNT,
@@ -19,6 +16,9 @@ from coengage.retrieval.live.counters import (
     get_log_counts,
     prefetch_counter,
 )
+from coengage.retrieval.attributes.members import MAX_MEMBER_COUNT, copy_members, get_member_header, get_popular_rank
+from coengage.retrieval.attributes.store import MAX_DISTINCT_VALUES, NUMBER_BITS, get_column, has_value
+from coengage.retrieval.context import Context, ValueList, ValueLists
 from coengage.retrieval.requests import MAX_TERM_COUNT
 from coengage.retrieval.scoring.accumulator import reset_accumulator, stage_weighted_keys, sum_entries
 from coengage.retrieval.scoring.filters import remove_blocked

@@ -20,9 +20,9 @@ from coengage.core.aggregates import (
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import RowTotals
 from coengage.events.checksum import format_checksum
-from coengage.log.cut import LogCut
-from coengage.log.retractions import exclude_retracted_segments, may_retract_cut
-from coengage.log.segment import Segment
+from coengage.log.format.segment import Segment
+from coengage.log.read.cut import LogCut
+from coengage.log.read.retractions import exclude_retracted_segments, may_retract_cut
 from coengage.publication.progress import BuildError
 
 _ROW_BYTES = 24  # Of a segment's `decoded_size`, without the IDs: a packed record, and a value or a block's header.

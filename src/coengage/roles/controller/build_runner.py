@@ -30,9 +30,9 @@ from coengage.etcd.membership import NodeInfo, list_nodes, read_members
 from coengage.log.archive.checkpoint import load_checkpoint
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
-from coengage.log.attribute_names import count_names
-from coengage.log.cut import LogCut, open_cut, read_newest_offset
 from coengage.log.maintenance.merge_space import wait_for_merge_space
+from coengage.log.metadata.attribute_names import count_names
+from coengage.log.read.cut import LogCut, open_cut, read_newest_offset
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import (
     BuildFailure,

@@ -3,7 +3,7 @@
 from coengage.build.plan import derive_event_budget, derive_user_budget
 from coengage.core.aggregates import StoredAggregates
 from coengage.etcd.membership import Members
-from coengage.log.cut import LogCut
+from coengage.log.read.cut import LogCut
 from coengage.publication.records import GraphSummary
 from coengage.roles.controller.server_memory import estimate_version_memory
 

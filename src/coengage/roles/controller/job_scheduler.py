@@ -15,9 +15,9 @@ from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import Compare, KeyValue, Put
 from coengage.etcd.poll_timing import get_aligned_delay
-from coengage.log.catalog import read_catalog
-from coengage.log.cut import read_newest_offset
-from coengage.log.retractions import read_retraction_offset
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.cut import read_newest_offset
+from coengage.log.read.retractions import read_retraction_offset
 from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
 from coengage.publication.progress import INPUT_STAGE, BuildError
 from coengage.publication.records import BuildStatus, Hold, HoldRequest, RollbackRequest

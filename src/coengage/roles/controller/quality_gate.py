@@ -6,9 +6,9 @@ from dataclasses import replace
 
 from coengage.config import Config
 from coengage.etcd.client import EtcdClient
-from coengage.log.cut import LogCut
-from coengage.log.range_summary import summarize_range
-from coengage.log.retractions import EventRange, may_retract_cut
+from coengage.log.read.cut import LogCut
+from coengage.log.read.range_summary import summarize_range
+from coengage.log.read.retractions import EventRange, may_retract_cut
 from coengage.publication.records import BuildStatus, GraphFigures, GraphSummary, Hold
 from coengage.publication.store import read_manifest
 from coengage.roles.controller.switch_driver import SwitchDriver

@@ -4,9 +4,9 @@ from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
-from coengage.log.catalog import read_catalog
-from coengage.log.reader import SegmentReader
-from coengage.log.retractions import may_retract_cut, read_retractions
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.reader import SegmentReader
+from coengage.log.read.retractions import may_retract_cut, read_retractions
 from coengage.transport.files.client import FileClient
 
 

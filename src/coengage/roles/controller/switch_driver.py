@@ -15,8 +15,8 @@ from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import Compare, Delete, Put
 from coengage.etcd.membership import list_nodes
 from coengage.etcd.poll_timing import get_aligned_delay
-from coengage.log.catalog import NEWEST_RETRACTION_KEY
-from coengage.log.retractions import read_retraction_offset
+from coengage.log.metadata.catalog import NEWEST_RETRACTION_KEY
+from coengage.log.read.retractions import read_retraction_offset
 from coengage.publication.ages import estimate_cut_times
 from coengage.publication.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, SWITCH_POLL_INTERVAL
 from coengage.publication.progress import BuildError

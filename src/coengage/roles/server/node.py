@@ -14,34 +14,34 @@ from coengage.etcd.membership import Registration
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
 from coengage.retrieval.warmup import compile_event_loop_kernels
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.event_routes import load_event_decoder
 from coengage.roles.server.app.page_routes import create_traffic_route
 from coengage.roles.server.app.routes import ROUTES
+from coengage.roles.server.app.storage_outage import StorageOutageCheck
 from coengage.roles.server.batching.interval import ARRIVAL_SUMS_BYTES
-from coengage.roles.server.context import ServerContext
-from coengage.roles.server.control_channel import Handlers
-from coengage.roles.server.failover import FAILOVER_PORT_OFFSET
+from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, CONNECT_TIMEOUT, ActivityService
+from coengage.roles.server.feed.degradation import DegradationMonitor
+from coengage.roles.server.feed.live_feed import FeedResources
+from coengage.roles.server.http.listener import open_listener
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.tls import read_public_certificate
-from coengage.roles.server.kernel_compiler import replace_unwritable_cache
-from coengage.roles.server.listener import open_listener
-from coengage.roles.server.main_requests import MainProcessService
-from coengage.roles.server.metrics import METRICS_ROW_BYTES, SharedMetrics
-from coengage.roles.server.node_state import NodeState
-from coengage.roles.server.pacing import Pacer
-from coengage.roles.server.process_pool import ProcessPool
-from coengage.roles.server.reloading import reload_on_signal
-from coengage.roles.server.request_process import ProcessSettings, lower_background_priority
-from coengage.roles.server.retriever import Retriever
+from coengage.roles.server.processes.control_channel import Handlers
+from coengage.roles.server.processes.kernel_compiler import replace_unwritable_cache
+from coengage.roles.server.processes.main_requests import MainProcessService
+from coengage.roles.server.processes.process_pool import ProcessPool
+from coengage.roles.server.processes.reloading import reload_on_signal
+from coengage.roles.server.processes.request_process import ProcessSettings, lower_background_priority
+from coengage.roles.server.reads.failover import FAILOVER_PORT_OFFSET
+from coengage.roles.server.reads.retriever import Retriever
+from coengage.roles.server.runtime.metrics import METRICS_ROW_BYTES, SharedMetrics
+from coengage.roles.server.runtime.node_state import NodeState
+from coengage.roles.server.runtime.pacing import Pacer
+from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.peer import SHARD_PORT_OFFSET
-from coengage.roles.server.shared_memory import SharedFile
-from coengage.roles.server.storage_outage import StorageOutageCheck
-from coengage.roles.server.versions.activity_streams import ACTIVITIES_PATH, CONNECT_TIMEOUT, ActivityService
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.available_memory import AvailableMemory, configure_allocators
-from coengage.roles.server.versions.degradation import DegradationMonitor
-from coengage.roles.server.versions.live_feed import FeedResources
 from coengage.roles.server.versions.live_memory import LiveMemoryMonitor
 from coengage.roles.server.versions.reconciler import VersionReconciler
 from coengage.roles.server.versions.state import SharedServingState

@@ -18,7 +18,7 @@ from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputEr
 from coengage.core.files import create_directory
 from coengage.core.tasks import run_isolated, wait_for_event
 from coengage.etcd.client import EtcdClient
-from coengage.roles.storage import migration
+from coengage.migrations import storage_directory as migration
 from coengage.roles.storage.admission import Action, Decision, Observation, decide_action, plan_recovery
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_binary import select_member_etcd

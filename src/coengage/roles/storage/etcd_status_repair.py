@@ -8,7 +8,7 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import CHECKSUM_FAILURE
 from coengage.etcd.client import EtcdClient, Range
 from coengage.etcd.membership import KNOWN_NODES_PREFIX, NODES_PREFIX
-from coengage.log.status import STATUS_KEY
+from coengage.log.metadata.status import STATUS_KEY
 
 logger = structlog.get_logger(__name__)
 

@@ -9,7 +9,7 @@ from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import DAMAGE_REPORT_PATH
-from coengage.log.status import StorageHealth
+from coengage.log.metadata.status import StorageHealth
 from coengage.roles.storage.etcd_member import EtcdMember
 from coengage.roles.storage.segment_repair import SegmentRepairer
 

@@ -10,9 +10,9 @@ from coengage.etcd.client import EtcdClient
 from coengage.log.archive.bundle import read_index
 from coengage.log.archive.state import check_upload
 from coengage.log.archive.store import Archive
-from coengage.log.epoch import get_name_revision
+from coengage.log.format.segment import Segment
 from coengage.log.maintenance.merge import MergeRequest, is_merge_needed, merge_segments
-from coengage.log.segment import Segment
+from coengage.log.metadata.epoch import get_name_revision
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.files.client import CopyError, FileClient
 from coengage.transport.files.store import FileStore

@@ -8,16 +8,16 @@ from coengage.config import Config
 from coengage.core.files import TEMPORARY_SUFFIX
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
+from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.log.maintenance.leaderless import run_leaderless_merges
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
-from coengage.log.status import MERGED_DISK_FAULT
+from coengage.log.metadata.status import MERGED_DISK_FAULT
+from coengage.migrations.storage_directory import check_salvage, remove_obsolete_files
 from coengage.publication.store import LEADER_KEY
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_member import EtcdMember
 from coengage.roles.storage.health_routes import HealthRoutes
 from coengage.roles.storage.local_files import StorageFileClient
-from coengage.roles.storage.migration import check_salvage, remove_obsolete_files
 from coengage.roles.storage.peers import StoragePeers
 from coengage.roles.storage.routes import add_log_routes
 from coengage.roles.storage.segment_repair import SegmentRepairer

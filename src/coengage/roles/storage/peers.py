@@ -13,10 +13,10 @@ from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.identity import process_membership
+from coengage.migrations.storage_directory import Fork, read_forks
 from coengage.roles.storage.admission import MemberState, Observation
 from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_wal import LogPosition, read_log_position
-from coengage.roles.storage.migration import Fork, read_forks
 from coengage.roles.storage.voters import VoterRecord
 from coengage.transport.peer_session import create_peer_session
 

@@ -10,10 +10,10 @@ from coengage.config import Config
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.etcd.client import Delete, EtcdClient, Operation, Put
 from coengage.etcd.cluster_record import CLUSTER_ID_KEY
-from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
-from coengage.log.losses import encode_loss, encode_recovery
 from coengage.log.maintenance.listing import list_segment_files
-from coengage.log.status import read_storage_health
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.metadata.losses import encode_loss, encode_recovery
+from coengage.log.metadata.status import read_storage_health
 from coengage.publication.records import PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
 from coengage.roles.storage.admission import Observation, can_recover, find_awaited_nodes

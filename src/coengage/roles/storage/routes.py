@@ -12,11 +12,11 @@ from coengage.config import Config
 from coengage.core.errors import CoengageError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
+from coengage.log.format.segment import Segment
 from coengage.log.maintenance.merge import MergeRequest, load_merge_kernels
 from coengage.log.maintenance.merge_client import MERGE_HEARTBEAT, MERGE_PATH, VERIFICATION_PATH
-from coengage.log.relay import AppendRelay, TailRelay
-from coengage.log.relay_channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
-from coengage.log.segment import Segment
+from coengage.log.relay.channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
+from coengage.log.relay.service import AppendRelay, TailRelay
 from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.quorum import QuorumUploader
 from coengage.roles.storage.local_files import StorageFileClient

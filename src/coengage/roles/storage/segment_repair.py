@@ -16,11 +16,11 @@ from coengage.core.errors import UnavailableError
 from coengage.core.files import compute_file_checksum
 from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import EtcdClient
-from coengage.log.catalog import SEGMENTS_PREFIX, read_catalog
-from coengage.log.epoch import end_epoch, list_epochs
+from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment
 from coengage.log.maintenance.listing import list_segment_files
-from coengage.log.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY, Segment
-from coengage.log.status import LogStatus, summarize_catalog
+from coengage.log.metadata.catalog import SEGMENTS_PREFIX, read_catalog
+from coengage.log.metadata.epoch import end_epoch, list_epochs
+from coengage.log.metadata.status import LogStatus, summarize_catalog
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.store import FileStore
 

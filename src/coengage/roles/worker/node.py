@@ -23,7 +23,7 @@ from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.log.archive.store import Archive
-from coengage.log.cut import LogCut
+from coengage.log.read.cut import LogCut
 from coengage.roles.worker.routes import add_checkpoint_route
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.disk_health import DiskMonitor

@@ -14,8 +14,8 @@ from coengage.events.decoding import JSON_MEDIA_TYPE, decode_events
 from coengage.events.schema import MAX_BODY_BYTES, MAX_TIMESTAMP, UNKNOWN_TIMESTAMP
 from coengage.events.validation import validate_id
 from coengage.retrieval.options import NodeId
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.order_routes import get_origin
-from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
 Decoded = TypeVar("Decoded")

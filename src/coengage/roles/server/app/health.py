@@ -11,9 +11,9 @@ from msgspec import Struct
 from coengage.config import Config
 from coengage.config.cluster import Role
 from coengage.etcd.membership import Members, NodeInfo, group_by_setting
-from coengage.log.catalog import MAX_SEGMENT_COUNT
-from coengage.log.restore_state import RestoreState
-from coengage.log.status import MERGED_DISK_FAULT, LogStatus, StorageHealth
+from coengage.log.metadata.catalog import MAX_SEGMENT_COUNT
+from coengage.log.metadata.restore_state import RestoreState
+from coengage.log.metadata.status import MERGED_DISK_FAULT, LogStatus, StorageHealth
 from coengage.publication.progress import INPUT_STAGE
 from coengage.publication.records import ControllerStatus, ServerReport, VersionRecord
 

@@ -11,12 +11,12 @@ from coengage.events.item_decoding import MAX_ITEM_BODY_BYTES, decode_items
 from coengage.events.item_validation import create_attribute_rows
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.events.validation import validate_id
-from coengage.log.item_reader import read_hidden_items, read_item
+from coengage.log.read.item_reader import read_hidden_items, read_item
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.event_routes import decode_request
+from coengage.roles.server.app.log_scans import limit_log_scans
 from coengage.roles.server.app.order_routes import get_origin
-from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.log_scans import limit_log_scans
 
 PAGE_ID_COUNT = 100_000
 

@@ -16,13 +16,13 @@ from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.results import Readiness
 from coengage.core.slots import get_shard_slots
 from coengage.etcd.membership import remove_node
-from coengage.log.recovery import Recovery, give_up_segments, request_recovery
+from coengage.log.metadata.recovery import Recovery, give_up_segments, request_recovery
 from coengage.publication.commands import read_status
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.health import describe_unserved_shards
 from coengage.roles.server.app.openapi import create_document
 from coengage.roles.server.app.prometheus import ServerCollector
 from coengage.roles.server.app.status import Status, StatusReader
-from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.responses import Content, HttpError
 
 METRICS_ETCD_TIMEOUT_SECONDS = 2.5

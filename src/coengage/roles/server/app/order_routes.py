@@ -9,7 +9,7 @@ from coengage.core.results import Acknowledgement, CurrentTime
 from coengage.core.write_ids import CALL_TIME_HEADER, MAX_CANCELLED_IDS, WRITE_ID_HEADER
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.write_ids import ID_PATTERN, validate_write_id
-from coengage.roles.server.context import ServerContext
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 
 MIN_TIME_MS = 10**11  # In 1973. A lower value is in seconds.

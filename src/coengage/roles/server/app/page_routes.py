@@ -14,14 +14,14 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.membership import read_members
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.store import Archive
-from coengage.log.catalog import read_catalog
-from coengage.log.hash_key import get_hash_key
-from coengage.log.reader import SegmentReader
-from coengage.log.tombstones import Tombstones
+from coengage.log.format.tombstones import Tombstones
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.hash_key import get_hash_key
+from coengage.log.read.reader import SegmentReader
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.event_routes import SAVED_EVENTS
-from coengage.roles.server.context import ServerContext
-from coengage.roles.server.log_scans import limit_log_scans
-from coengage.roles.server.metrics import LATENCY_BOUNDS
+from coengage.roles.server.app.log_scans import limit_log_scans
+from coengage.roles.server.runtime.metrics import LATENCY_BOUNDS
 
 _PEER_TIMEOUT = 1.0
 _MAX_EXAMPLE_BLOCKS = 64

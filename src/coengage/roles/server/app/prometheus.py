@@ -12,14 +12,14 @@ from prometheus_client.metrics_core import CounterMetricFamily, GaugeMetricFamil
 from prometheus_client.registry import Collector
 
 from coengage.config.cluster import Role
-from coengage.log.status import LogStatus
+from coengage.log.metadata.status import LogStatus
 from coengage.publication.records import GraphFigures, GraphSummary
 from coengage.retrieval.requests import SOURCE_BITS
 from coengage.retrieval.scenario_counts import FIRST_SOURCE_COLUMN, ITEM_COLUMN, RESPONSE_COLUMN, SHORT_RESPONSE_COLUMN
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.health import HealthState
 from coengage.roles.server.app.status import Status
-from coengage.roles.server.context import ServerContext
-from coengage.roles.server.metrics import LATENCY_BOUNDS
+from coengage.roles.server.runtime.metrics import LATENCY_BOUNDS
 
 
 def create_gauge(name: str, description: str, value: float) -> Metric:

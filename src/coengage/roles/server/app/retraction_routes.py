@@ -8,15 +8,15 @@ from msgspec import Meta, Struct, convert
 from coengage.core.clock import read_clock
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.slots import SLOT_COUNT
-from coengage.log.catalog import read_catalog
-from coengage.log.range_summary import RangeSummary, summarize_range
-from coengage.log.reader import SegmentReader
-from coengage.log.retractions import EventRange, Retraction, read_retractions
+from coengage.log.metadata.catalog import read_catalog
+from coengage.log.read.range_summary import RangeSummary, summarize_range
+from coengage.log.read.reader import SegmentReader
+from coengage.log.read.retractions import EventRange, Retraction, read_retractions
 from coengage.log.write.origin import WriteOrigin
+from coengage.roles.server.app.context import ServerContext
+from coengage.roles.server.app.log_scans import limit_log_scans
 from coengage.roles.server.app.order_routes import MIN_TIME_MS, get_origin
-from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.log_scans import limit_log_scans
 
 _COUNT_TIMEOUT = 45.0  # Leaves time for the commit within MAX_RETRACTION_AGE.
 

@@ -18,7 +18,7 @@ from coengage.roles.server.http.parameters import (
     SimilarUsersQuery,
 )
 from coengage.roles.server.http.responses import Content
-from coengage.roles.server.retriever import Retriever
+from coengage.roles.server.reads.retriever import Retriever
 
 MAX_BATCH_RESPONSE_BYTES = 320 << 20  # Only IDs that are mostly escape sequences exceed this.
 _SLICE_USER_COUNT, _SLICE_ITEM_COUNT = 128, 16_000  # Other requests wait for at most one such slice of a batch.

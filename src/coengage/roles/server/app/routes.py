@@ -14,7 +14,7 @@ from coengage.roles.server.app import retrieval_routes as retrieval
 from coengage.roles.server.app import user_routes as users
 from coengage.roles.server.app import version_routes as versions
 from coengage.roles.server.http.route import ADMIN, ANY_KEY, PUBLIC, READ, WRITE, Route
-from coengage.roles.server.metrics import UNKNOWN_ROUTE
+from coengage.roles.server.runtime.metrics import UNKNOWN_ROUTE
 
 _RECOMMENDATIONS = {JSON_MEDIA_TYPE: Recommendations}
 _ID_LIST_BYTES = 8 << 20  # MAX_DIRECTIVE_IDS of the longest IDs, with every non-ASCII character escaped.

@@ -11,14 +11,14 @@ from msgspec import Meta, Struct
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import RetainedEvents, RowTotals
 from coengage.etcd.membership import read_members
-from coengage.log.cut import read_newest_offset
-from coengage.log.restore_state import read_restore_state
-from coengage.log.status import LogStatus, combine_log_status, read_log_status, read_storage_health
+from coengage.log.metadata.restore_state import read_restore_state
+from coengage.log.metadata.status import LogStatus, combine_log_status, read_log_status, read_storage_health
+from coengage.log.read.cut import read_newest_offset
 from coengage.publication.commands import read_status
 from coengage.publication.records import BuildStatus, VersionRecord
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.health import ClusterState, NodeStatus, list_problems
 from coengage.roles.server.app.shard_probe import find_silent_shards
-from coengage.roles.server.context import ServerContext
 from coengage.transport.peer_transport import PeerTransport
 
 _LIVE_NODE_TIMEOUT, _DOWN_NODE_TIMEOUT = 1.0, 0.1

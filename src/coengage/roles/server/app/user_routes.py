@@ -9,10 +9,10 @@ from msgspec import Meta, Struct, convert, defstruct
 from coengage.core.clock import read_clock
 from coengage.events.schema import EVENT_FIELDS, UNKNOWN_TIMESTAMP
 from coengage.events.validation import validate_id
-from coengage.log.user_events import read_user_events
+from coengage.log.read.user_events import read_user_events
 from coengage.retrieval.options import NodeId
-from coengage.roles.server.context import ServerContext
-from coengage.roles.server.log_scans import limit_log_scans
+from coengage.roles.server.app.context import ServerContext
+from coengage.roles.server.app.log_scans import limit_log_scans
 
 # A page ends with the first group of segments that reaches either limit.
 _PAGE_SECONDS, _PAGE_EVENT_COUNT = 1.0, 10_000

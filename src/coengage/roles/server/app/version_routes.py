@@ -12,15 +12,15 @@ from coengage.core.errors import CoengageError, NoFileHolderError, UnavailableEr
 from coengage.core.files import FileReference
 from coengage.etcd.client import Compare, Put, Range
 from coengage.etcd.membership import NodeInfo, list_nodes, read_members
-from coengage.log.cut import has_deletions
-from coengage.log.restore_state import check_no_restore
-from coengage.log.retractions import read_retraction_offset
+from coengage.log.metadata.restore_state import check_no_restore
+from coengage.log.read.cut import has_deletions
+from coengage.log.read.retractions import read_retraction_offset
 from coengage.log.write.write_ids import get_context_key, get_result_key
 from coengage.publication.commands import SaveRequest, read_status, request_build, roll_back, settle_hold
 from coengage.publication.records import BuildStatus, ControllerStatus, VersionRecord
 from coengage.publication.store import decode_record, encode_record, read_manifest
+from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.order_routes import get_origin
-from coengage.roles.server.context import ServerContext
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import CHUNK_SIZE, Content, HttpError
 from coengage.transport.files.client import MissingFileError

@@ -19,8 +19,8 @@ from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, RECORD_SIZE, REPLY_OFFSET, view_reply
 from coengage.roles.server.http.responses import get_json_response_head
 from coengage.roles.server.http.socket_kernels import ALL_READ, Poller, receive_requests, send_responses
-from coengage.roles.server.metrics import BATCH_COLUMN, DEGRADED_COLUMN, add_latencies
-from coengage.roles.server.retriever import Retriever
+from coengage.roles.server.reads.retriever import Retriever
+from coengage.roles.server.runtime.metrics import BATCH_COLUMN, DEGRADED_COLUMN, add_latencies
 from coengage.roles.server.versions.state import encode_state
 
 _SLICE_LENGTH = 64  # The responses of this many requests stay in the CPU's cache until they are sent.

@@ -11,12 +11,12 @@ from coengage.retrieval.engine import RequestGroup
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import MAX_BATCH_SIZE
 from coengage.roles.server.batching.sender import OVERLOAD_ERROR, ResponseSender
-from coengage.roles.server.failover import ReadForwarder
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import NO_MIN_VERSION, Batch
 from coengage.roles.server.http.responses import convert_error, decode_status
-from coengage.roles.server.metrics import Counter
-from coengage.roles.server.retriever import Retriever, ServingSnapshot
+from coengage.roles.server.reads.failover import ReadForwarder
+from coengage.roles.server.reads.retriever import Retriever, ServingSnapshot
+from coengage.roles.server.runtime.metrics import Counter
 
 # The longest interval between batches at a moderate CPU utilization, without and with messages to other shards.
 LOCAL_INTERVAL, _REMOTE_INTERVAL = 0.002, 0.008

@@ -15,8 +15,8 @@ from coengage.roles.server.http.request_ids import RequestIdWriter
 from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, RECORD_SIZE, Batch
 from coengage.roles.server.http.responses import decode_status, encode_error_response
 from coengage.roles.server.http.socket_kernels import HELD_BY_SESSION
-from coengage.roles.server.metrics import Counter
-from coengage.roles.server.request_log import SLOW_SECONDS, log_response
+from coengage.roles.server.runtime.metrics import Counter
+from coengage.roles.server.runtime.request_log import SLOW_SECONDS, log_response
 
 _PATH = "/v1/recommendations"
 OVERLOAD_ERROR = OverloadError(OVERLOAD_DETAIL)

@@ -19,7 +19,7 @@ from coengage.roles.server.http.parser import HttpRequest, RequestParser
 from coengage.roles.server.http.request_queue import ReplyAddress
 from coengage.roles.server.http.responses import HttpError, ResponseEdit, convert_error, encode_error_response
 from coengage.roles.server.http.templates import RequestForm, add_form, get_template
-from coengage.roles.server.metrics import Counter
+from coengage.roles.server.runtime.metrics import Counter
 
 MAX_PIPELINED_REQUESTS = 256
 MIN_BODY_BYTES_PER_SECOND = 16 << 10

@@ -6,22 +6,35 @@ import os
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from coengage.config.serving import ServingConfig
 from coengage.core.errors import OverloadError
 from coengage.roles.server.http.direct_sockets import DirectSockets
+from coengage.roles.server.http.listener import RESERVED_DESCRIPTOR_COUNT
 from coengage.roles.server.http.stalls import StallMonitor
-from coengage.roles.server.listener import RESERVED_DESCRIPTOR_COUNT
-from coengage.roles.server.metrics import SharedMetrics
-
-if TYPE_CHECKING:
-    from coengage.roles.server.http.connection import HttpConnection
+from coengage.roles.server.runtime.metrics import SharedMetrics
 
 MEMORY_BUDGET_BYTES = 512 << 20
 _DRAIN_GRACE_SECONDS = 1.0
 _DETACHMENTS_PER_ITERATION = 16  # More than are accepted per iteration.
 _MAX_REFUSED_CONNECTIONS = 64
+
+
+class Connection(Protocol):
+    """The methods of a client connection that its group and the batcher call."""
+
+    def forget_template(self) -> None: ...
+
+    def check_timeouts(self, elapsed: float) -> None: ...
+
+    def close_between_requests(self) -> None: ...
+
+    def send_response(self, sequence: int, response: bytes) -> None: ...
+
+    def has_backlog(self) -> bool: ...
+
+    def measure_input_age(self) -> float: ...
 
 
 @dataclass
@@ -46,7 +59,7 @@ class ConnectionGroup:
         self.config = config
         descriptor_count = os.sysconf("SC_OPEN_MAX") - 2 * RESERVED_DESCRIPTOR_COUNT - _MAX_REFUSED_CONNECTIONS
         self.max_connections = max(1, min(config.max_connections, descriptor_count))
-        self.connections: dict[int, HttpConnection] = {}
+        self.connections: dict[int, Connection] = {}
         self.connection_ids = itertools.count(1)
         self.sockets = DirectSockets()
         self.read_memory, self.write_memory = MemoryBudget(), MemoryBudget()  # Separate, so that reads stop no write.
@@ -56,7 +69,7 @@ class ConnectionGroup:
         self._refused: dict[int, asyncio.Transport] = {}  # By connection ID, oldest first.
         self._detachments: deque[Callable[[], None]] = deque()
 
-    def add_connection(self, connection_id: int, connection: "HttpConnection", transport: asyncio.Transport) -> bool:
+    def add_connection(self, connection_id: int, connection: Connection, transport: asyncio.Transport) -> bool:
         """Return False past `max_connections`. The newest such connections stay open, to deliver their refusals."""
         self.connections[connection_id] = connection
         if len(self.connections) - len(self._refused) <= self.max_connections:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, cast
 from coengage.config.cluster import SecurityConfig
 from coengage.core.errors import InvalidInputError
 from coengage.roles.server.http.openssl import MAX_RECORD_BYTES, create_session
-from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.transport.security import refuse_passphrase
 
 

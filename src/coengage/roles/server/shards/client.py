@@ -9,7 +9,7 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.retrieval.messages import Exchange, Finished, advance_exchange
-from coengage.roles.server.metrics import Counter, SharedMetrics
+from coengage.roles.server.runtime.metrics import Counter, SharedMetrics
 from coengage.roles.server.shards.hedge_delay import MAX_HEDGE_DELAY, HedgeDelay
 from coengage.roles.server.shards.peer import (
     AVOIDED,

@@ -9,7 +9,7 @@ from typing import TypeAlias
 from coengage.core.clock import read_clock
 from coengage.core.rows import Buffer
 from coengage.core.tasks import start_task
-from coengage.roles.server.frames import FrameProtocol
+from coengage.roles.server.runtime.frames import FrameProtocol
 from coengage.roles.server.shards.hedge_delay import HedgeDelay
 from coengage.transport.peer_transport import PeerTransport
 

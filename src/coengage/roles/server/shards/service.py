@@ -6,7 +6,7 @@ import structlog
 
 from coengage.core.errors import UnavailableError
 from coengage.retrieval.messages import RANK_REQUESTS, Exchange, get_message_kind, reads_live_state
-from coengage.roles.server.frames import FrameProtocol
+from coengage.roles.server.runtime.frames import FrameProtocol
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.peer import DEGRADED, FRESH, LAGGING, PING, REFUSED
 from coengage.roles.server.versions.loaded_version import LoadedVersion

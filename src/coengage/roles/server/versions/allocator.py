@@ -6,8 +6,8 @@ A virtual machine's network can stall while its host reclaims much free memory. 
 import asyncio
 
 from coengage.jit.memory import HUGE_PAGE_SIZE
-from coengage.roles.server.pacing import Pacer
-from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.runtime.pacing import Pacer
+from coengage.roles.server.runtime.shared_memory import SharedFile
 
 MIN_RELEASE_BYTE_RATE = 8e6
 _RELEASE_INTERVAL = 0.05

@@ -13,8 +13,8 @@ from coengage.core.files import FileReference, compute_checksum
 from coengage.core.resources import LOADING_MARGIN, check_available_memory, read_memory
 from coengage.index.shard_files import compute_image_offsets
 from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages, map_aligned_file
-from coengage.roles.server.pacing import Pacer
-from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.runtime.pacing import Pacer
+from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 
 _CHUNK_SIZE = 1 << 20

@@ -12,8 +12,8 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.publication.commands import read_status
 from coengage.publication.store import SERVER_BUILD_REQUEST_KEY, encode_record
+from coengage.roles.server.feed.live_feed import LiveFeed
 from coengage.roles.server.versions.available_memory import AvailableMemory, trim_heap
-from coengage.roles.server.versions.live_feed import LiveFeed
 from coengage.roles.server.versions.memory_account import compute_limit_floor
 from coengage.roles.server.versions.version_loader import VersionLoader
 

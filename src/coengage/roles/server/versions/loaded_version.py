@@ -15,7 +15,7 @@ from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.shard import Shard
 from coengage.retrieval.warmup import compile_kernels
-from coengage.roles.server.shared_memory import map_shared_file
+from coengage.roles.server.runtime.shared_memory import map_shared_file
 
 Key = TypeVar("Key")
 

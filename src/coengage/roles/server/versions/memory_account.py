@@ -8,8 +8,8 @@ import pyarrow as pa
 
 from coengage.core.clock import read_clock
 from coengage.core.resources import LOADING_MARGIN, SERVING_MARGIN, compute_version_memory
+from coengage.live.activity_log import ActivityFrame, ActivityLog
 from coengage.log.tail.tailer import LogChunk
-from coengage.retrieval.live.activity_log import ActivityFrame, ActivityLog
 from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 

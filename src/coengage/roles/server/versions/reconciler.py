@@ -20,7 +20,7 @@ from coengage.publication.lease import VersionLease
 from coengage.publication.polling import IDLE_POLL_INTERVAL, SWITCH_DELAY, get_active_poll_interval
 from coengage.publication.records import PublicationState, ServerReport, Snapshot
 from coengage.publication.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record
-from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.held_versions import HeldVersions, VersionHost

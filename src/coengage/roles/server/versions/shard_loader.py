@@ -11,7 +11,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.resources import read_memory
 from coengage.core.tasks import start_task
 from coengage.index.validation import validate_shard
-from coengage.roles.server.pacing import Pacer
+from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.image import create_image

@@ -15,10 +15,10 @@ from coengage.core.resources import MemoryShortageError
 from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
 from coengage.log.tail.tailer import LogTailer, Subscription
-from coengage.roles.server.process_pool import ProcessPool
-from coengage.roles.server.shared_memory import SharedFile
+from coengage.roles.server.feed.live_feed import FeedResources, LiveFeed
+from coengage.roles.server.processes.process_pool import ProcessPool
+from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.versions.allocator import SharedFileAllocator
-from coengage.roles.server.versions.live_feed import FeedResources, LiveFeed
 from coengage.roles.server.versions.loaded_version import (
     FRESHNESS_BYTES,
     LoadedVersion,

@@ -1,0 +1,1 @@
+"""The records that a `Recommender` keeps in place of a log."""

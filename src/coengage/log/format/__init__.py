@@ -1,0 +1,1 @@
+"""The stored form of the log: segments, their blocks and their records."""

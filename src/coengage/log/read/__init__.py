@@ -1,0 +1,1 @@
+"""Verified reads of committed segments, for builds, replays and access requests."""

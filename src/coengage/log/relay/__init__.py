@@ -1,0 +1,1 @@
+"""The storage nodes' relays, through which servers commit live events and tail the log."""

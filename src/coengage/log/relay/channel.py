@@ -1,0 +1,168 @@
+"""A server's connections to the storage nodes' relays, and their messages."""
+
+import asyncio
+import contextlib
+import random
+from types import GenericAlias
+from typing import Any, Generic, TypeAlias, TypeVar
+
+import aiohttp
+import msgspec
+import structlog
+
+from coengage.config import Config
+from coengage.core.clock import read_clock
+from coengage.core.errors import UnavailableError
+from coengage.core.tasks import cancel_tasks, wait_for_event
+from coengage.log.format.segment import Segment
+from coengage.log.metadata.epoch import Epoch
+from coengage.log.tail.poller import Poll
+from coengage.transport.peer_session import create_peer_session
+
+APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
+# All servers use the first node's relay, which minimizes commits and polls, until it moves this many bytes per second.
+# Each server then uses the relay that its name selects. It returns once that relay's rate has been below
+# SPREAD_BYTE_RATE / (2 * storage node count) for _REGROUP_DELAY seconds.
+SPREAD_BYTE_RATE, _REGROUP_DELAY = 32e6, 10.0
+_SPREAD_MESSAGE_BYTES = 500_000  # A larger request gains little from a shared commit, so it is spread at any rate.
+# A relay sends empty messages while it works, so that an etcd election doesn't make all servers fail over.
+HEARTBEAT_INTERVAL, _SILENCE_TIMEOUT = 0.25, 0.45
+# The timeout after a failover is longer: the next relay is probably slow only because it has gained servers.
+_SECOND_SILENCE_TIMEOUT = 1.5
+_ATTEMPT_TIMEOUT = 4.5  # Per relay. It exceeds the relay's etcd timeout, so that a refusal arrives with its cause.
+_MIN_BYTES_PER_SECOND = 10e6
+_CONNECT_TIMEOUT = 1.0
+_RECONNECT_INTERVAL, _URGENT_RECONNECT_INTERVAL = 2.0, 0.1  # The second applies while a request has no connection.
+_AVOIDANCE_SECONDS = 10.0  # How long a relay that failed is tried last.
+_TIMEOUT_MESSAGE = "no majority of the storage nodes answered in time"
+
+Response = TypeVar("Response")
+RangeContents: TypeAlias = dict[tuple[str, int, int], memoryview]  # By file name, start and end.
+
+logger = structlog.get_logger(__name__)
+
+
+class AppendRequest(msgspec.Struct, array_like=True):
+    epoch: Epoch
+    segment: Segment
+    block: memoryview
+    waited_seconds: float = 0.0  # For a multiple of the commit interval.
+    last_batch_age: float = 0.0
+    conflict_start_ms: int = 0  # See write/stalled_events.py.
+    checked_revision: int = 0  # No deletion up to this revision conflicts with the events.
+
+
+class AppendResponse(msgspec.Struct, array_like=True):
+    offset: int | None  # None if the request's epoch has ended, and 0 if a deletion conflicts with it.
+    next_commit_delay: float  # Seconds from the request's arrival to the next multiple of the commit interval.
+    paced_seconds: float  # See CommitPacer.
+
+
+class TailRequest(msgspec.Struct, array_like=True):
+    after_revision: int
+    slot_ranges: list[tuple[int, int]]
+
+
+class TailResponse(msgspec.Struct, array_like=True):
+    poll: Poll  # Its `started_at` counts from the arrival of the request.
+    contents: RangeContents
+
+
+class _Connection:
+    """A WebSocket that is opened in the background, and again after each failure."""
+
+    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
+        self._session, self._url = session, url
+        self.socket: aiohttp.ClientWebSocketResponse | None = None
+        self.avoided_until = 0.0
+        self.has_timed_out = False  # Whether that was the last failure.
+        self.is_needed = asyncio.Event()
+        self.connect_task = asyncio.create_task(self._replace_socket(None))
+
+    async def send_message(self, message: bytes, deadline: float, silence_timeout: float) -> bytes | None:
+        """Return the response, or None on failure."""
+        assert self.socket is not None
+        transfer_seconds = len(message) / _MIN_BYTES_PER_SECOND
+        try:
+            async with asyncio.timeout(min(deadline - read_clock(), _ATTEMPT_TIMEOUT + transfer_seconds)):
+                async with asyncio.timeout(silence_timeout + transfer_seconds):
+                    await self.socket.send_bytes(message)
+                    response = await self.socket.receive_bytes()
+                while not response:
+                    response = await self.socket.receive_bytes(timeout=silence_timeout)
+        except (aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError) as error:
+            logger.info("log relay failed", url=self._url, error=repr(error))
+            self.connect_task = asyncio.create_task(self._replace_socket(self.socket))
+            self.socket, self.avoided_until = None, read_clock() + _AVOIDANCE_SECONDS
+            self.has_timed_out = isinstance(error, TimeoutError)
+            return None
+        return response
+
+    async def _replace_socket(self, socket: aiohttp.ClientWebSocketResponse | None) -> None:
+        if socket is not None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0):  # The peer's close frame is not awaited.
+                    await socket.close()
+        while self.socket is None:
+            try:
+                self.socket = await self._session.ws_connect(self._url, max_msg_size=0)
+            except (aiohttp.ClientError, OSError):
+                self.is_needed.clear()
+                await wait_for_event(self.is_needed, _RECONNECT_INTERVAL)
+
+
+class RelayChannel(Generic[Response]):
+    """Carries one request at a time. It stays connected to all storage nodes, so that a failover takes no time."""
+
+    def __init__(self, config: Config, path: str, response_type: type[Response]) -> None:
+        message_type: Any = GenericAlias(tuple, (response_type, float))  # With the relay's byte rate.
+        self._decoder = msgspec.msgpack.Decoder(message_type | str)  # A string is the cause of a refusal.
+        self._session = create_peer_session(config, _CONNECT_TIMEOUT)
+        self._connections = [
+            _Connection(self._session, f"http://{address}{path}") for address in config.cluster.storage_nodes
+        ]
+        self._spread_order = random.Random(config.node.name).sample(self._connections, len(self._connections))
+        self._spread_until = 0.0
+
+    async def send_request(self, request: msgspec.Struct, deadline: float) -> tuple[Response, float]:
+        """Try the relays in turn. Return the response and the `read_clock` start time of its attempt."""
+        message, start_time = msgspec.msgpack.encode(request), read_clock()
+        is_spread = start_time < self._spread_until or len(message) > _SPREAD_MESSAGE_BYTES
+        connections, refusals = list(self._spread_order if is_spread else self._connections), list[str]()
+        while connection := await _choose_connection(connections, deadline, may_wait=not refusals):
+            send_time = read_clock()
+            has_timeout = any(other.has_timed_out and other.avoided_until > send_time for other in connections)
+            silence_timeout = _SECOND_SILENCE_TIMEOUT if has_timeout else _SILENCE_TIMEOUT
+            if not (data := await connection.send_message(message, deadline, silence_timeout)):
+                continue
+            if isinstance(result := self._decoder.decode(data), str):
+                refusals.append(result)
+                connections.remove(connection)
+                connection.avoided_until, connection.has_timed_out = read_clock() + _AVOIDANCE_SECONDS, False
+                continue
+            response, byte_rate = result
+            if byte_rate > SPREAD_BYTE_RATE / (2 * len(self._connections) if is_spread else 1):
+                self._spread_until = start_time + _REGROUP_DELAY
+            return response, send_time
+        raise UnavailableError(refusals[-1] if refusals else _TIMEOUT_MESSAGE)
+
+    async def close(self) -> None:
+        await cancel_tasks(*(connection.connect_task for connection in self._connections))
+        await self._session.close()
+
+
+async def _choose_connection(connections: list[_Connection], deadline: float, *, may_wait: bool) -> _Connection | None:
+    """Return the first open connection that has not failed recently, or else the one that failed earliest."""
+    deadline = min(deadline, read_clock() + _ATTEMPT_TIMEOUT)
+    while (now := read_clock()) < deadline:
+        if open_connections := [connection for connection in connections if connection.socket is not None]:
+            return min(open_connections, key=lambda connection: max(connection.avoided_until, now))
+        for connection in connections:
+            connection.is_needed.set()
+        if not may_wait:
+            break
+        tasks = [connection.connect_task for connection in connections]
+        done, _ = await asyncio.wait(tasks, timeout=_URGENT_RECONNECT_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
+        for task in done:
+            task.result()
+    return None

@@ -1,0 +1,195 @@
+"""A storage node's relay, through which all servers commit live events and tail the log.
+
+It holds no state that safety depends on: it is one more writer and one more reader of the log.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Sequence
+
+import pyarrow as pa
+
+from coengage.config import Config
+from coengage.core.clock import read_clock
+from coengage.core.errors import CorruptFileError
+from coengage.core.slots import SLOT_COUNT
+from coengage.etcd.client import EtcdClient
+from coengage.log.format.records import RecordType
+from coengage.log.format.segment import WRITTEN_DIRECTORY, decode_blocks
+from coengage.log.metadata.catalog import EPOCHS_PREFIX, Catalog
+from coengage.log.metadata.epoch import CommitRejectedError
+from coengage.log.read.reader import SegmentReader
+from coengage.log.relay.channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
+from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
+from coengage.log.write.commit_pacing import CommitPacer
+from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
+from coengage.log.write.conflict_check import MARKER_PREFIXES, MarkerStore
+from coengage.log.write.deletion_locks import UnlockedUsersCheck, UsersLockedError, find_locked_tables
+from coengage.log.write.origin import SettledWritesError
+from coengage.log.write.quorum import QuorumUploader
+from coengage.log.write.stalled_events import StalledEventCheck
+from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.files.store import FileStore
+
+_GATHER_GAP, _MAX_GATHER_TIME = 0.012, 0.04  # A commit starts once no further request has arrived for the gap.
+_STALL_SECONDS = 0.5  # After such a wait, some senders have probably failed over from a relay that had committed.
+_MAX_INLINE_BYTES = 4 << 20  # About 15 ms of work. A thread would wait for the GIL longer than that.
+_POLL_HISTORY_LENGTH = 8
+_POLL_TIMEOUT = 5.0
+_MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from the file service.
+
+
+class AppendRelay:
+    def __init__(
+        self, config: Config, etcd: EtcdClient, uploader: QuorumUploader, clock: ClusterClock, poller: EtcdPoller
+    ) -> None:
+        self._etcd, self._interval = etcd, config.log.commit_interval
+        self._committer = Committer(etcd, uploader, config.cluster.storage_nodes, clock, poller.create_attached_read)
+        reader = SegmentReader(uploader.files, config.cluster.storage_nodes, range(SLOT_COUNT))
+        self._deletion_markers = MarkerStore(etcd, reader, clock, MARKER_PREFIXES[RecordType.DELETION])
+        self._lock_check = UnlockedUsersCheck(etcd, clock, is_live=True)
+        self._commit_lock = asyncio.Lock()
+        self._requests: list[AppendRequest] = []
+        self._waits: list[tuple[float, float]] = []  # When each request's group began to wait, and when it arrived.
+        self._awaited_ids: set[int] = set()  # Of the requests whose senders are still connected.
+        self._pacer = CommitPacer(self._interval)
+
+    async def handle_request(self, request: AppendRequest) -> AppendResponse:
+        now = read_clock()
+        if not self._requests:
+            self._next_commit = asyncio.create_task(self._commit_requests())
+            # Otherwise asyncio logs a failure that occurs after all senders have disconnected.
+            self._next_commit.add_done_callback(lambda task: task.cancelled() or task.exception())
+        self._requests.append(request)
+        self._waits.append((now - request.waited_seconds, now))
+        self._pacer.record_arrival(now - request.last_batch_age)
+        self._awaited_ids.add(id(request))
+        try:
+            offsets = await asyncio.shield(self._next_commit)
+        finally:
+            self._awaited_ids.discard(id(request))
+        offset = offsets.get(request.epoch.get_next_name(WRITTEN_DIRECTORY))
+        return AppendResponse(offset, -now % self._interval, self._pacer.paced_seconds)
+
+    async def _gather_requests(self) -> None:
+        deadline = self._waits[0][1] + _MAX_GATHER_TIME
+        while (delay := min(self._waits[-1][1] + _GATHER_GAP, deadline) - read_clock()) > 0.001:
+            await asyncio.sleep(delay)
+
+    async def _commit_requests(self) -> dict[str, int]:
+        """Return the offset by the name that each committed request's sender would have used."""
+        if self._requests[0].waited_seconds:  # The other servers send at the same multiple of the interval.
+            await self._gather_requests()
+        async with self._commit_lock:
+            requests, waits, self._requests, self._waits = self._requests, self._waits, [], []
+            self._pacer.record_commit(waits, read_clock())
+            # A server that stops waiting commits through another relay. Its request here is then obsolete.
+            requests.sort(key=lambda request: request.epoch.revision)
+            requests = list({request.epoch.epoch_id: request for request in requests}.values())
+            return await self._save_current_requests(requests, read_clock() - waits[0][1] > _STALL_SECONDS)
+
+    async def _save_current_requests(self, requests: Sequence[AppendRequest], needs_check: bool) -> dict[str, int]:
+        """Leave out the senders that have left or committed elsewhere, because each would fail the transaction."""
+        offsets: dict[str, int] = {}
+        while True:
+            if needs_check:
+                items = {item.key: item for item in (await self._etcd.range(EPOCHS_PREFIX, prefix=True)).items}
+                offsets = {item.value.decode(): item.mod_revision for item in items.values()}
+                requests = [request for request in requests if request.epoch.is_unchanged(items.get(request.epoch.key))]
+            if not (requests := [request for request in requests if id(request) in self._awaited_ids]):
+                return offsets
+            with contextlib.suppress(CommitRejectedError):
+                return offsets | await self._save_requests(requests)
+            needs_check = True
+
+    async def _save_requests(self, requests: Sequence[AppendRequest]) -> dict[str, int]:
+        is_small = sum(request.segment.size for request in requests) <= _MAX_INLINE_BYTES
+        write = _combine_segments(requests) if is_small else await asyncio.to_thread(_combine_segments, requests)
+        senders = [request.epoch for request in requests]
+        names = [sender.get_next_name(WRITTEN_DIRECTORY) for sender in senders]
+        start_times = [request.conflict_start_ms for request in requests]
+        revisions = [request.checked_revision for request in requests]
+        check = StalledEventCheck(
+            self._deletion_markers, start_times, lambda index: _decode_rows([requests[index]]), revisions
+        )
+        try:
+            with self._lock_check.start_commit(write.segment.row_count, lambda: _decode_rows(requests)):
+                write = write._replace(checks=[self._lock_check, check])
+                return dict.fromkeys(names, await self._committer.attempt_save(write, senders))
+        except SettledWritesError as error:
+            refused_indexes = set(error.outcomes)
+        except UsersLockedError as error:
+            refused_indexes = await asyncio.to_thread(_find_locked_requests, error, requests)
+        other_requests = [request for index, request in enumerate(requests) if index not in refused_indexes]
+        return {names[index]: 0 for index in refused_indexes} | await self._save_current_requests(other_requests, True)
+
+
+def _find_locked_requests(error: UsersLockedError, requests: Sequence[AppendRequest]) -> set[int]:
+    return find_locked_tables(error.locks, [_decode_rows([request]) for request in requests])
+
+
+def _combine_segments(requests: Sequence[AppendRequest]) -> SegmentWrite:
+    return encode_segment(_decode_rows(requests), is_live=True)
+
+
+def _decode_rows(requests: Sequence[AppendRequest]) -> pa.Table:
+    blocks = [block for request in requests for block in request.segment.find_blocks(range(SLOT_COUNT))]
+    for block, request in zip(blocks, requests, strict=True):
+        block.verify(request.block)
+    return decode_blocks(blocks, [request.block for request in requests], range(SLOT_COUNT))
+
+
+class TailRelay:
+    def __init__(self, poller: EtcdPoller, store: FileStore) -> None:
+        self._poller, self._store = poller, store
+        self._polls = SharedPolls(self._record_poll)
+        self._history: deque[Poll] = deque(maxlen=_POLL_HISTORY_LENGTH)
+
+    async def handle_request(self, request: TailRequest) -> TailResponse:
+        arrival_time = read_clock()
+        if not self._has_missed_poll(request.after_revision):
+            async with asyncio.timeout(_POLL_TIMEOUT):
+                await self._polls.wait_for_poll()
+        poll = self._combine_polls(request.after_revision)
+        contents = self._read_contents(poll.catalog, [range(*slots) for slots in request.slot_ranges])
+        return TailResponse(poll._replace(started_at=poll.started_at - arrival_time), contents)
+
+    async def close(self) -> None:
+        await self._polls.close()
+
+    def _has_missed_poll(self, after_revision: int) -> bool:
+        """Return whether a server at `after_revision` can get a current poll without waiting for the next."""
+        if not self._history or self._history[-1].catalog.revision <= after_revision:
+            return False
+        return read_clock() - self._history[-1].started_at < self._poller.interval
+
+    async def _record_poll(self, after_revision: int) -> Poll:
+        self._history.append(await self._poller.read_poll(after_revision))
+        return self._history[-1]
+
+    def _combine_polls(self, after_revision: int) -> Poll:
+        """Return the last poll, extended by the earlier ones that a server at `after_revision` has missed."""
+        poll, *earlier_polls = reversed(self._history)
+        for earlier_poll in earlier_polls:
+            # A merged segment may repeat the offsets of earlier polls.
+            if poll.after_revision <= after_revision or any(segment.is_merged for segment in poll.catalog.segments):
+                break
+            catalog = Catalog(poll.catalog.revision, earlier_poll.catalog.segments + poll.catalog.segments)
+            poll = Poll(poll.started_at, earlier_poll.after_revision, catalog)
+        return poll
+
+    def _read_contents(self, catalog: Catalog, slot_ranges: Sequence[range]) -> RangeContents:
+        """Read the new live events that this node has. They are in the page cache, so no thread is needed."""
+        segments = [
+            segment for segment in catalog.event_segments if segment.holds_live_events and not segment.is_merged
+        ]
+        contents: RangeContents = {}
+        byte_count = 0
+        for run in filter(None, (segment.find_blocks(slots) for segment in segments for slots in slot_ranges)):
+            name, start, end = run[0].segment.name, run[0].start, run[-1].end
+            if (byte_count := byte_count + end - start) > _MAX_CONTENT_BYTES:
+                break
+            with contextlib.suppress(OSError, CorruptFileError):
+                contents[name, start, end] = memoryview(self._store.read_range(name, start, end))
+        return contents

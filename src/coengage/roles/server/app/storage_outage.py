@@ -1,0 +1,33 @@
+"""Finds out why the storage nodes have no quorum, so that a server's refusals name the node that they wait for."""
+
+import asyncio
+import math
+
+from coengage.config.cluster import ClusterConfig
+from coengage.core.clock import read_clock
+from coengage.log.metadata.status import read_storage_health
+from coengage.transport.files.client import FileClient
+
+_REQUEST_TIMEOUT = 0.25
+_CACHE_SECONDS = 1.0
+
+
+class StorageOutageCheck:
+    def __init__(self, cluster: ClusterConfig, files: FileClient) -> None:
+        self._timeouts, self._files = dict.fromkeys(cluster.storage_nodes, _REQUEST_TIMEOUT), files
+        self._majority = cluster.majority
+        self._lock = asyncio.Lock()
+        self._reason: str | None = None
+        self._expiry_time = -math.inf
+
+    async def find_cause(self) -> str | None:
+        """Return None unless the storage nodes wait for another one. Call this after a request has failed."""
+        async with self._lock:
+            if read_clock() >= self._expiry_time:
+                health = await read_storage_health(self._files, self._timeouts)
+                nodes = list(filter(None, health.values()))
+                up_count = sum(not node.pending_step and not node.outage_reason for node in nodes)
+                reasons = [node.outage_reason for node in nodes if node.outage_reason]
+                self._reason = reasons[0] if reasons and up_count < self._majority else None
+                self._expiry_time = read_clock() + _CACHE_SECONDS
+        return self._reason and f"the storage nodes have no quorum: {self._reason}"

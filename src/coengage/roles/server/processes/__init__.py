@@ -1,0 +1,1 @@
+"""A server's request processes: their start, their supervision and their channel to the main process."""

@@ -1,0 +1,98 @@
+"""Reloads the public port's API keys and certificate on SIGHUP."""
+
+import asyncio
+import contextlib
+import os
+import signal
+from pathlib import Path
+from typing import NoReturn
+
+import structlog
+
+from coengage.config import Config, load_config
+from coengage.config.cluster import SecurityConfig
+from coengage.config.source import (
+    RELOADED_FIELDS,
+    ConfigSource,
+    apply_file_edits,
+    has_source_changed,
+    read_config_source,
+    regenerate_config,
+)
+from coengage.core.errors import InvalidInputError
+from coengage.core.process_locks import acquire_directory_lock
+from coengage.etcd.membership import Registration
+from coengage.roles.server.http.tls import read_public_certificate
+from coengage.roles.server.processes.process_pool import ProcessPool
+
+WRITE_FAILURE_VARIABLE = "COENGAGE_WRITE_FAILURE_DESCRIPTOR"  # An eventfd of `up`: nonzero if the last update failed.
+
+_logger = structlog.get_logger(__name__)
+
+
+def _merge_security(loaded: SecurityConfig, initial: SecurityConfig) -> SecurityConfig:
+    if any(loaded.api_keys.values()) != any(initial.api_keys.values()):
+        raise InvalidInputError("turning security.api_keys on or off needs a restart")
+    if (loaded.tls_certificate is None) != (initial.tls_certificate is None):
+        raise InvalidInputError("turning security.tls_certificate on or off needs a restart")
+    return initial.model_copy(update={name: getattr(loaded, name) for name in RELOADED_FIELDS})
+
+
+def read_source_changes(config: Config, source: ConfigSource) -> Config:
+    """Return `config` with the reloaded fields from the file of `up --config`. Raise an error if they are invalid."""
+    security = _merge_security(load_config(Path(source.path), source.variables).security, config.security)
+    read_public_certificate(security)
+    return config.model_copy(update={"security": security})
+
+
+def update_generated_file(config_path: Path, config: Config, *, blocking: bool = True) -> None:
+    """Copy `config.security` to the server's file, which a restart reads. A missing file gets all of `config`."""
+    # Both `up` and this server write the file and its source record.
+    with acquire_directory_lock(config_path.parent, f".{config_path.stem}.lock", blocking=blocking):
+        base = load_config(config_path) if config_path.exists() else config
+        regenerate_config(config_path, base.model_copy(update={"security": config.security}))
+
+
+def set_write_failure(descriptor: int, *, has_failed: bool) -> None:
+    if has_failed:
+        os.eventfd_write(descriptor, 1)
+    else:
+        with contextlib.suppress(BlockingIOError):  # The counter is already 0.
+            os.eventfd_read(descriptor)
+
+
+def _load_security(config_path: Path, config: Config) -> SecurityConfig:
+    if source := read_config_source():
+        changed, has_failed = read_source_changes(config, source), False
+        try:
+            if has_source_changed(config_path, changed) or not config_path.exists():
+                update_generated_file(config_path, changed)
+        except OSError:  # On a full disk, `up` must update the file before it restarts this server.
+            has_failed = True
+        if descriptor := os.environ.get(WRITE_FAILURE_VARIABLE):
+            set_write_failure(int(descriptor), has_failed=has_failed)
+        return _merge_security(apply_file_edits(config_path, changed).security, config.security)
+    return _merge_security(load_config(config_path, os.environ).security, config.security)
+
+
+async def reload_on_signal(
+    config_path: Path, config: Config, pool: ProcessPool, registration: Registration
+) -> NoReturn:
+    """The command has blocked SIGHUP since its start, so an earlier one is pending."""
+    reload_requested = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_requested.set)
+    blocked_signals = signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
+    try:
+        while True:
+            await reload_requested.wait()
+            reload_requested.clear()
+            try:
+                security = await asyncio.to_thread(_load_security, config_path, config)
+                await pool.set_security(security, read_public_certificate(security))
+                registration.set_config(config.model_copy(update={"security": security}))
+            except (InvalidInputError, OSError) as error:
+                _logger.error("cannot reload the API keys and certificate", cause=str(error))
+            else:
+                _logger.info("reloaded the API keys and certificate")
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, blocked_signals)

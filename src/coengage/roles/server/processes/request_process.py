@@ -1,0 +1,208 @@
+"""A request process: serves clients and peers until its control channel closes."""
+
+import asyncio
+import contextlib
+import fcntl
+import gc
+import os
+import signal
+import socket
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import uvloop
+
+from coengage.config import Config
+from coengage.config.cluster import SecurityConfig
+from coengage.core.errors import UnavailableError
+from coengage.core.identity import ClusterIdentity, process_membership
+from coengage.core.logging import configure_logging
+from coengage.core.tasks import start_task
+from coengage.retrieval.warmup import compile_event_loop_kernels
+from coengage.roles.server.app.routes import ROUTES
+from coengage.roles.server.batching.batcher import Batcher
+from coengage.roles.server.batching.direct import DirectResponder, compile_direct_kernel
+from coengage.roles.server.batching.interval import BatchInterval
+from coengage.roles.server.batching.responder import Responder
+from coengage.roles.server.http.access import AccessPolicy
+from coengage.roles.server.http.connection import HttpConnection
+from coengage.roles.server.http.connection_group import ConnectionGroup
+from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT
+from coengage.roles.server.http.listener import Acceptor, ListenerHandles
+from coengage.roles.server.http.route import RouteTable
+from coengage.roles.server.http.tls import PublicCertificate, TlsTransport
+from coengage.roles.server.processes.control_channel import ControlChannel
+from coengage.roles.server.processes.kernel_compiler import can_fill_kernel_cache, compile_all_kernels
+from coengage.roles.server.processes.main_requests import MainProcessClient
+from coengage.roles.server.reads.failover import ReadForwarder
+from coengage.roles.server.reads.retriever import Retriever
+from coengage.roles.server.reads.runner import ReadRunner
+from coengage.roles.server.routing.peer_router import PeerRouter
+from coengage.roles.server.routing.router import Router
+from coengage.roles.server.runtime.metrics import SharedMetrics
+from coengage.roles.server.runtime.node_state import NodeState
+from coengage.roles.server.runtime.shared_memory import map_shared_file
+from coengage.roles.server.shards.client import ShardClient
+from coengage.roles.server.shards.service import ShardService
+from coengage.roles.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
+from coengage.roles.server.versions.routes import ShardRoute
+from coengage.transport.peer_transport import PeerTransport
+
+_DRAIN_TIMEOUT = 3.0
+_CONFIRM_TIMEOUT = 5.0  # Bounds the requests that wait for a paused main process.
+_BACKGROUND_NICENESS = 10
+
+
+class ProcessSettings(NamedTuple):
+    config: Config
+    process_count: int
+    node_state: NodeState
+    http_listener: ListenerHandles
+    shard_listener: ListenerHandles
+    failover_listener: ListenerHandles
+    arrival_sums_path: Path
+    certificate: PublicCertificate | None
+
+
+def lower_background_priority() -> None:
+    """Let requests preempt the default executor's threads, which load versions and replay the log."""
+    executor = ThreadPoolExecutor(initializer=os.nice, initargs=(_BACKGROUND_NICENESS,))  # Per thread on Linux.
+    asyncio.get_running_loop().set_default_executor(executor)
+
+
+class RequestProcess:
+    """The main process calls the public methods through the control channel, `configure` first."""
+
+    def __init__(self) -> None:
+        methods = (
+            self.configure,
+            self.set_identity,
+            self.set_security,
+            self.set_routes,
+            self.load_version,
+            self.warm_version,
+            self.unload_version,
+            self.start_serving,
+            self.answer_ping,
+            self.drain,
+        )
+        self.channel = ControlChannel({method.__name__: method for method in methods})
+        self._versions: dict[int, LoadedVersion] = {}
+        self._version_lock = asyncio.Lock()
+
+    async def configure(self, settings: ProcessSettings, process_index: int) -> None:
+        config = self._config = settings.config
+        configure_logging(config.node.name)
+        metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
+        metrics.register_process()
+        self._shards = ShardClient(config, metrics)
+        retriever = Retriever(config, settings.node_state, self._versions, self._shards, self._confirm_version)
+        self._forwarder = ReadForwarder(config)
+        self._clients = ConnectionGroup(metrics, config.serving)
+        arrival_sums = map_shared_file(settings.arrival_sums_path).cast("d")
+        interval = BatchInterval(config.serving.max_batch_delay, arrival_sums, process_index)
+        responder = Responder(retriever, self._clients, self._forwarder)
+        batcher = Batcher(self._clients, DirectResponder(retriever, self._clients), responder, interval)
+        reads, main_process = ReadRunner(retriever, self._clients.read_memory), MainProcessClient(self.channel)
+        routes, access = RouteTable(ROUTES), AccessPolicy(config.security.api_keys)
+        self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, metrics)
+        self._peer_router = PeerRouter(retriever, reads)
+        self._tls_context = settings.certificate.create_context() if settings.certificate else None
+        self._peer_transport = PeerTransport(config)
+        self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
+        self._peer_acceptor = Acceptor(settings.shard_listener, process_index, self._serve_peer)
+        self._failover_acceptor = Acceptor(settings.failover_listener, process_index, self._serve_lagging_peer)
+
+    async def set_identity(self, identity: ClusterIdentity) -> None:
+        process_membership.identity = identity
+
+    async def set_security(self, security: SecurityConfig, certificate: PublicCertificate | None) -> None:
+        self._router.access = AccessPolicy(security.api_keys)
+        self._clients.forget_templates()  # They contain the keys that were valid until now.
+        self._tls_context = certificate.create_context() if certificate else None
+
+    async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
+        self._shards.set_routes(routes)
+        self._forwarder.set_servers(
+            address for shards in routes.values() for route in shards for address in route.ready
+        )
+
+    async def load_version(self, files: VersionLocation) -> None:
+        async with self._version_lock:
+            loaded = await open_version(files, self._config.serving)
+            await asyncio.to_thread(compile_direct_kernel)
+            await asyncio.to_thread(lambda: loaded.engine)  # It allocates huge pages.
+            loaded.engine.set_scenario_counts(self._clients.metrics.scenario_counts, self._config.scenarios)
+            self._versions[files.version] = loaded
+
+    async def warm_version(self, version: int) -> None:
+        """Map the replayed live state now, so that the first requests have no page faults."""
+        async with self._version_lock:
+            await asyncio.to_thread(self._versions[version].warm)
+
+    async def unload_version(self, version: int) -> None:
+        async with self._version_lock:
+            await release_version(self._versions, version)
+
+    async def start_serving(self) -> None:
+        async with self._version_lock:  # A restarted process first loads the server's versions.
+            compile_event_loop_kernels()
+            self._client_acceptor.start()
+            self._peer_acceptor.start()
+            self._failover_acceptor.start()
+            start_task(self._clients.enforce_timeouts())
+            start_task(self._clients.stalls.run())
+            if not can_fill_kernel_cache():
+                start_task(asyncio.to_thread(compile_all_kernels))  # In a new cluster, this overlaps the first build.
+
+    async def answer_ping(self) -> bool:
+        return True
+
+    async def drain(self) -> None:
+        self._client_acceptor.close_listener()
+        self._failover_acceptor.close_listener()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._clients.drain_connections(), _DRAIN_TIMEOUT)
+
+    async def _confirm_version(self) -> bool:
+        call = self.channel.call("confirm")
+        await asyncio.wait([call], timeout=_CONFIRM_TIMEOUT)
+        if isinstance(result := call.done() and call.result(), str):
+            raise UnavailableError(result)
+        return bool(result)
+
+    async def _serve_client(self, connection: socket.socket) -> None:
+        client = HttpConnection(self._clients, self._router)
+        protocol: asyncio.Protocol = TlsTransport(self._tls_context, client) if self._tls_context else client
+        await asyncio.get_running_loop().connect_accepted_socket(lambda: protocol, connection)
+
+    async def _serve_lagging_peer(self, connection: socket.socket) -> None:
+        await self._peer_transport.accept(lambda: HttpConnection(self._clients, self._peer_router), connection)
+
+    async def _serve_peer(self, connection: socket.socket) -> None:
+        await self._peer_transport.accept(lambda: ShardService(self._versions, self._shards), connection)
+
+
+async def _run_process(control_socket: socket.socket) -> None:
+    lower_background_priority()
+    channel = RequestProcess().channel
+    await channel.attach_socket(control_socket)
+    await channel.closed.wait()
+    os._exit(0)  # An orderly exit would wait for a thread that is loading a version.
+
+
+def main() -> None:
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates reloads and the shutdown.
+    sys.setswitchinterval(0.0001)  # A thread that loads a version must yield to the event loop quickly.
+    # In a process with threads, each doubling of the descriptor table blocks for an RCU grace period. Grow it now.
+    os.close(fcntl.fcntl(0, fcntl.F_DUPFD, min(os.sysconf("SC_OPEN_MAX"), DESCRIPTOR_LIMIT) - 1))
+    gc.freeze()  # A collection that scans the imported modules takes longer than the latency budget.
+    gc.set_threshold(700, 10, 1000)  # So does one that scans thousands of connections: make those rare.
+    uvloop.run(_run_process(socket.socket(fileno=int(sys.argv[1]))))
+
+
+if __name__ == "__main__":
+    main()

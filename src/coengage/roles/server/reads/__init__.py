@@ -1,0 +1,1 @@
+"""Runs reads on the served version, or passes them to a current server."""

@@ -1,0 +1,146 @@
+"""Runs the engine across shards. Every response with a version passes the lease and staleness checks here."""
+
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from typing import Any, Literal, TypeVar
+
+from coengage.config import Config
+from coengage.core.clock import read_clock
+from coengage.core.errors import UnavailableError
+from coengage.retrieval.explanation import explain
+from coengage.retrieval.messages import PROBE_MESSAGE, Exchange, Finished, advance_exchange
+from coengage.retrieval.neighbors import find_similar_items, find_similar_users
+from coengage.retrieval.options import parse_scenarios
+from coengage.retrieval.requests import Envelope, Request, Responses
+from coengage.roles.server.http.responses import get_json_response_head
+from coengage.roles.server.runtime.node_state import NodeState
+from coengage.roles.server.shards.client import ShardClient
+from coengage.roles.server.versions.loaded_version import LoadedVersion
+from coengage.roles.server.versions.state import ServingState, SharedServingState
+
+Result = TypeVar("Result")
+
+
+class Retriever:
+    def __init__(
+        self,
+        config: Config,
+        node_state: NodeState,
+        versions: Mapping[int, LoadedVersion],
+        shards: ShardClient,
+        confirm_version: Callable[[], Awaitable[bool]],
+    ) -> None:
+        self.config, self.scenarios = config.serving, parse_scenarios(config.scenarios)
+        self.clock = node_state.clock
+        self.shards = shards
+        self.serving_state = SharedServingState(node_state.serving_state_path)
+        self.versions = versions
+        self._confirm_version = confirm_version
+
+    def lacks_memory(self) -> bool:
+        return self.serving_state.read().lacks_memory
+
+    def should_forward_reads(self) -> bool:
+        """Return whether this server's version may have missed hides and deletions, or it has no memory for one."""
+        state = self.serving_state.read()
+        return loaded.is_lagging() if (loaded := self.versions.get(state.version)) else state.lacks_memory
+
+    def get_snapshot(self, min_version: int | None) -> "ServingSnapshot | None":
+        """Return the version for requests that have already arrived, or None if it must be confirmed first."""
+        state = self.serving_state.read()
+        is_permitted = state.has_lease() if min_version is None else state.version >= min_version
+        return ServingSnapshot(self, state) if is_permitted and state.version in self.versions else None
+
+    async def confirm_snapshot(self, min_version: int | None) -> "ServingSnapshot":
+        """Return the version for requests that have already arrived, asking etcd if necessary."""
+        if snapshot := self.get_snapshot(min_version):
+            return snapshot
+        is_confirmed = await self._confirm_version()
+        state = self.serving_state.read()
+        if state.version not in self.versions:
+            raise UnavailableError("no graph version is ready on this server yet")
+        if min_version is not None and state.version < min_version:
+            raise UnavailableError(f"this server has version {state.version}, below min_version={min_version}")
+        if min_version is None and not is_confirmed:
+            raise UnavailableError(f"this server cannot confirm that version {state.version} is current")
+        return ServingSnapshot(self, state)
+
+
+class ServingSnapshot:
+    """The version from which a group of requests is answered."""
+
+    def __init__(self, retriever: Retriever, state: ServingState) -> None:
+        self.state = state
+        self.loaded = retriever.versions[state.version]
+        self._retriever = retriever
+        self._is_lagging, self._is_pool_degraded = self.loaded.is_lagging(), self.loaded.is_pool_degraded()
+
+    def is_stale(self) -> bool:
+        return self.state.get_age() > self._retriever.config.stale_after
+
+    def is_degraded(self, request: Request) -> bool:
+        """Return the flag of a read that Python ranks. A kernel combines the envelope and `lacks_records` likewise."""
+        return self._is_late() or self.loaded.completeness.lacks_records(request)
+
+    def get_healthy_seconds(self) -> float:
+        """Return for how long the lease lasts at least, and no response needs the flag `stale` or `pool_degraded`."""
+        loaded, stale_after = self.loaded, self._retriever.config.stale_after
+        lag = max(loaded.get_log_lag(), loaded.get_pool_lag())
+        return min(self.state.lease_deadline - read_clock(), stale_after - self.state.get_age(), loaded.max_lag - lag)
+
+    def check_staleness(self) -> bool:
+        """Return whether responses are stale, or raise UnavailableError if the policy refuses them."""
+        config, is_stale = self._retriever.config, self.is_stale()
+        if is_stale and config.stale_policy == "refuse":
+            raise UnavailableError(
+                f"version {self.state.version} is stale: its age of {self.state.get_age():.0f} s "
+                f"exceeds serving.stale_after={config.stale_after:g} s"
+            )
+        return is_stale
+
+    async def recommend(self, requests: Sequence[Request], http_head: bytes = b"") -> Responses:
+        return await self._run_exchange(
+            self.loaded.engine.recommend(requests, lambda: self._create_envelope(http_head))
+        )
+
+    def start_exchange(self, exchange: Exchange[None]) -> None:
+        self._retriever.shards.start_exchange(self.state.version, exchange, self._set_lagging)
+
+    async def explain(self, request: Request) -> dict[str, Any]:
+        return await self._run_exchange(explain(self.loaded.engine, request, self._create_envelope))
+
+    async def find_similar(
+        self, namespace: Literal["items", "users"], node_id: bytes, **options: Any
+    ) -> dict[str, Any]:
+        find_neighbors = find_similar_items if namespace == "items" else find_similar_users
+        ids, scores = await self._run_exchange(find_neighbors(self.loaded.local_shard, node_id, **options))
+        # Similar users depend only on the graph and on deletions, which are never dropped.
+        is_degraded = self.is_degraded(Request(**options)) if namespace == "items" else self._is_lagging
+        flags = {"stale": self.check_staleness(), "pool_degraded": is_degraded}
+        return {"version": self.state.version, **flags, namespace: ids, "scores": scores}
+
+    async def probe_other_shards(self) -> None:
+        """Raise UnavailableError unless a replica of each other shard answers from this version."""
+        if shards := set(range(self.loaded.manifest.shard_count)) - {self.loaded.shard}:
+            await self._retriever.shards.read_shards(self.state.version, dict.fromkeys(shards, PROBE_MESSAGE))
+
+    def create_http_envelope(self) -> Envelope:
+        return self._create_envelope(get_json_response_head())
+
+    def _is_late(self) -> bool:
+        return self._is_lagging or self._is_pool_degraded
+
+    def _set_lagging(self) -> None:
+        self._is_lagging = True
+
+    def _create_envelope(self, http_head: bytes = b"") -> Envelope:
+        return Envelope(self.state.version, self.check_staleness(), self._is_late(), http_head)
+
+    async def _run_exchange(self, exchange: Exchange[Result]) -> Result:
+        try:
+            replies = None
+            while not isinstance(step := advance_exchange(exchange, replies), Finished):
+                replies, is_lagging = await self._retriever.shards.read_shards(self.state.version, step)
+                self._is_lagging |= is_lagging
+            return step.result
+        finally:
+            exchange.close()

@@ -1,0 +1,1 @@
+"""Dispatches the requests of clients and of peers to their handlers."""

@@ -1,0 +1,131 @@
+"""Sends each request of the public port to the batcher, the read runner or the main process."""
+
+import contextlib
+import time
+from collections.abc import AsyncGenerator
+from dataclasses import dataclass
+
+from coengage.core.errors import (
+    AuthenticationError,
+    CoengageError,
+    OverloadError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from coengage.roles.server.batching.batcher import Batcher
+from coengage.roles.server.http.access import AccessPolicy
+from coengage.roles.server.http.connection import Admission, HttpConnection
+from coengage.roles.server.http.parser import HttpRequest
+from coengage.roles.server.http.responses import HttpError, decode_status
+from coengage.roles.server.http.route import ANY_KEY, Route, RouteTable
+from coengage.roles.server.http.write_arrival import check_client, date_write
+from coengage.roles.server.processes.main_requests import MainProcessClient
+from coengage.roles.server.reads.failover import PeerRefusalError, ReadForwarder
+from coengage.roles.server.reads.retriever import Retriever
+from coengage.roles.server.reads.runner import ReadRunner
+from coengage.roles.server.runtime.metrics import UNKNOWN_ROUTE, Counter, SharedMetrics
+from coengage.roles.server.runtime.request_log import SLOW_SECONDS, log_response
+
+_IGNORED_BODY = Admission(body_limit=32 << 10, is_read=True)
+_FLAG_SEARCH_BYTES = 512  # A read's head and flags end before this. In an ID, the flags' quotes would be escaped.
+
+
+@dataclass
+class Router:
+    routes: RouteTable
+    access: AccessPolicy
+    retriever: Retriever
+    batcher: Batcher
+    reads: ReadRunner
+    forwarder: ReadForwarder
+    main_process: MainProcessClient
+    metrics: SharedMetrics
+
+    def admit_request(self, request: HttpRequest) -> Admission:
+        route = self.routes.find_route(request)
+        self.access.check_access(route.scopes if route else ANY_KEY, request.headers)
+        if route and route.method == "POST":
+            return Admission(route.body_limit, is_read=not route.is_write())
+        return _IGNORED_BODY
+
+    def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
+        route = self.routes.get_route(request)
+        if route.runner == "batcher":
+            arguments = route.handler(self.retriever, **route.parse_arguments(request))
+            # Requests that match a template are not checked, and a reload may have followed this request's head.
+            with contextlib.suppress(AuthenticationError, PermissionDeniedError):
+                self.access.check_access(route.scopes, request.headers)
+                connection.learn_template(request, *arguments)
+            self.batcher.submit_request(connection.get_reply_address(sequence), *arguments)
+        elif route.runner == "read":
+            connection.stream_response(sequence, request, self._answer_read(route, request))
+        else:
+            if route.is_write():
+                date_write(request, connection)
+            connection.stream_response(sequence, request, self._answer_in_main_process(route, request, connection))
+
+    def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:
+        route = self.routes.find_route(request) if request else None
+        self._record_response(route, request, error.status, str(error))
+        self.metrics.increment(Counter.SHED_REQUESTS, isinstance(error, OverloadError))
+
+    def _record_response(self, route: Route | None, request: HttpRequest | None, status: int, cause: str) -> None:
+        if route and route.runner != "main":
+            self.metrics.increment(status)
+        else:
+            self.metrics.count_route_response(self.routes.indexes[route] if route else UNKNOWN_ROUTE, status)
+        if status >= 400 and (route is None or route.scopes):  # A failing /readyz is no refusal.
+            log_response(
+                route.path if route else "unknown", status, request.get_request_id() if request else b"", cause=cause
+            )
+
+    async def _answer_read(self, route: Route, request: HttpRequest) -> AsyncGenerator[bytes, None]:
+        arrival_time = time.monotonic()
+        try:
+            first_chunk, chunks = await self._start_read(route, request)
+        finally:
+            self.metrics.record_latency(arrival_time)
+        if (seconds := time.monotonic() - arrival_time) > SLOW_SECONDS and (request_id := request.get_request_id()):
+            log_response(route.path, 200, request_id, seconds)
+        async with contextlib.aclosing(chunks):
+            self.metrics.increment(200)
+            self.metrics.increment(Counter.STALE_RESPONSES, b'"stale":true' in first_chunk[:_FLAG_SEARCH_BYTES])
+            self.metrics.increment(
+                Counter.DEGRADED_RESPONSES, b'"pool_degraded":true' in first_chunk[:_FLAG_SEARCH_BYTES]
+            )
+            yield first_chunk
+            async for chunk in chunks:
+                yield chunk
+
+    async def _start_read(self, route: Route, request: HttpRequest) -> tuple[bytes, AsyncGenerator[bytes, None]]:
+        """Return the first and the other chunks of the response, from a current server if this one lags."""
+        lacked_memory = self.retriever.lacks_memory()
+        if self.retriever.should_forward_reads():
+            chunks = self.forwarder.forward_read(request, is_bulk=route.response_limit > 0)
+            try:
+                first_chunk = await anext(chunks)
+            except UnavailableError as error:
+                if lacked_memory and isinstance(error, PeerRefusalError):  # No local version can validate `request`.
+                    raise HttpError(error.problem.status, error.problem.detail) from None
+            else:
+                self.metrics.increment(Counter.FORWARDED_READS)
+                return first_chunk, chunks
+        chunks = self.reads.answer_read(route, request)
+        try:
+            return await anext(chunks), chunks
+        except UnavailableError:
+            if lacked_memory or not self.retriever.lacks_memory():
+                raise
+        return await self._start_read(route, request)  # The request has waited for a switch to a refused version.
+
+    async def _answer_in_main_process(
+        self, route: Route, request: HttpRequest, connection: HttpConnection
+    ) -> AsyncGenerator[bytes, None]:
+        if route.is_write():
+            check_client(request, connection)
+        async with contextlib.aclosing(self.main_process.send_request(request, connection.has_client_closed)) as chunks:
+            first_chunk = await anext(chunks)
+            self._record_response(route, request, *decode_status(first_chunk))
+            yield first_chunk
+            async for chunk in chunks:
+                yield chunk
