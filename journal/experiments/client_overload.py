@@ -1,4 +1,6 @@
-"""AsyncClient beside an overload, with and without its retry budget, and then during faults (journal/client.md).
+"""AsyncClient beside an overload, with and without its retry budget, and then during faults.
+
+See journal/decisions/clients/client.md.
 
 python -m journal.experiments.client_overload DATA_DIRECTORY_OF_UP GENERATOR_RATE
 """

@@ -1,5 +1,5 @@
 // Prints the mean CPU time of fixed work, sampled for 20 ms in every 100 ms until SECONDS have passed. It shares nothing
-// with other programs, so a slowdown under their load is the machine's. See journal/process-scaling.md.
+// with other programs, so a slowdown under their load is the machine's. See journal/measurements/requests/process-scaling.md.
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>

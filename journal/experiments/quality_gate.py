@@ -1,4 +1,7 @@
-"""Prints a graph's quality figures after more hours of a log, and after faults. See journal/quality-gate.md."""
+"""Prints a graph's quality figures after more hours of a log, and after faults.
+
+See journal/decisions/build/quality-gate.md.
+"""
 
 import tempfile
 from collections.abc import Iterator

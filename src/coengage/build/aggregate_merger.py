@@ -1,4 +1,7 @@
-"""Merges ranges of the log into the stored aggregates, in any order. See journal/stored-aggregates.md."""
+"""Merges ranges of the log into the stored aggregates, in any order.
+
+See journal/decisions/build/stored-aggregates.md.
+"""
 
 import math
 from collections import Counter

@@ -12,7 +12,7 @@ from coengage.core.slots import SLOT_BITS
 from coengage.graph.budgets import ListBudget, SamplingBudget
 from coengage.graph.weights import LogSummary
 
-# Peak memory of a task, measured: see journal/build-partitions.md.
+# Peak memory of a task, measured: see journal/decisions/build/build-partitions.md.
 _BYTES_PER_EVENT, _INCLUDED_ID_BYTES = 320, 20
 _BYTES_PER_ID_BYTE = 4
 BYTES_PER_REFERENCE = 1500
@@ -23,7 +23,7 @@ _EVENTS_PER_THREAD = 200_000_000  # About 15 minutes of a build.
 DISK_BYTES_PER_EVENT = 250  # On the workers: two copies of two builds' aggregates, and the files of three builds.
 _SERVER_BYTES_PER_EVENT = 14  # Histories then take about half of a version's memory.
 _MIN_DEFAULT_EVENT_BUDGET = 100_000_000
-EVENTS_PER_USER = 160  # See journal/default-event-budget.md.
+EVENTS_PER_USER = 160  # See journal/decisions/build/default-event-budget.md.
 _MIN_DAYS_OF_EVENTS = 3  # The last day's events always stay, and must leave room for older ones.
 
 

@@ -1,4 +1,7 @@
-"""Runs a node as a member of one cluster, on directories that belong to it. See journal/cluster-identity.md."""
+"""Runs a node as a member of one cluster, on directories that belong to it.
+
+See journal/decisions/storage/cluster-identity.md.
+"""
 
 import asyncio
 import collections

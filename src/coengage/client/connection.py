@@ -1,4 +1,4 @@
-"""Keep-alive HTTP connections to one server. See journal/client.md for why this is not aiohttp."""
+"""Keep-alive HTTP connections to one server. See journal/decisions/clients/client.md for why this is not aiohttp."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,7 @@
-"""Sends a user's request to a server of that user's shard, which saves a round. See journal/full-load.md."""
+"""Sends a user's request to a server of that user's shard, which saves a round.
+
+See journal/measurements/cluster/full-load.md.
+"""
 
 import asyncio
 import contextlib

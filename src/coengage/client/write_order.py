@@ -1,4 +1,4 @@
-"""Keeps a client's writes in the order in which its calls ended. See journal/write-order.md.
+"""Keeps a client's writes in the order in which its calls ended. See journal/decisions/log/write-order.md.
 
 All attempts of a call have one write ID, which the cluster saves at most once. If the call fails, an attempt may
 still be under way, so the client has the cluster cancel that ID before it sends another write.

@@ -71,7 +71,8 @@ class SecurityConfig(Section):
     secrets_directory: Path | None = None
     """The credentials of the internal ports, relative to the configuration file. Required to bind beyond loopback."""
     # `init` turns it on. It is off otherwise, because it doubles the CPU cost of transfers and loopback doesn't
-    # need it. Turn it on if others can read or alter the network's traffic. See journal/peer-authentication.md.
+    # need it. Turn it on if others can read or alter the network's traffic.
+    # See journal/decisions/operations/peer-authentication.md.
     encrypt_data: bool = False
     """Use mutual TLS for file transfers and shard reads, which are otherwise only authenticated. `init` sets it."""
     api_keys: dict[Scope, tuple[str, ...]] = {}  # noqa: RUF012

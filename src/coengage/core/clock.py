@@ -1,4 +1,4 @@
-"""The clock of every age, lag, lease and write deadline. See journal/cluster-clock.md."""
+"""The clock of every age, lag, lease and write deadline. See journal/decisions/storage/cluster-clock.md."""
 
 import time
 from pathlib import Path

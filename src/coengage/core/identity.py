@@ -1,4 +1,4 @@
-"""The cluster that this process belongs to. See journal/cluster-identity.md."""
+"""The cluster that this process belongs to. See journal/decisions/storage/cluster-identity.md."""
 
 import asyncio
 import math

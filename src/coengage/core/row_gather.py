@@ -1,7 +1,7 @@
 """Selects rows from many buffers.
 
 One kernel call handles all buffers. A NumPy or Arrow call per buffer would release the GIL each time,
-and those handoffs cost more than the work: see journal/build-row-reads.md.
+and those handoffs cost more than the work: see journal/decisions/build/build-row-reads.md.
 """
 
 from collections.abc import Sequence

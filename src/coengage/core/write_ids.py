@@ -1,4 +1,4 @@
-"""The IDs by which servers recognize the copies of one request. See journal/write-order.md."""
+"""The IDs by which servers recognize the copies of one request. See journal/decisions/log/write-order.md."""
 
 import secrets
 

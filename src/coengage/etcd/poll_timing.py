@@ -1,4 +1,4 @@
-"""Periodic requests to etcd are sent at the same moments on all nodes. See journal/log-commit-cost.md."""
+"""Periodic requests to etcd are sent at the same moments on all nodes. See journal/decisions/log/log-commit-cost.md."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Lossless bit packing of a build's intermediate arrays: see journal/build-scaling.md.
+"""Lossless bit packing of a build's intermediate arrays: see journal/measurements/build/build-scaling.md.
 
 Elements are packed by their bit patterns, in blocks. A block holds its values or their deltas, whichever is
 narrower, without their minimum and their common trailing zeros.

@@ -1,7 +1,8 @@
 """Which events an event budget retains: those with the lowest max(rank, 8) * (age + 1 hour) / lifetime.
 
 An event's rank counts its user's events of the same type that are at least as new, and that leave the history window no
-earlier. Rank and age never decrease, so select(select(A) | B) == select(A | B). See journal/stored-aggregates.md.
+earlier. Rank and age never decrease, so select(select(A) | B) == select(A | B).
+See journal/decisions/build/stored-aggregates.md.
 An event dates from its timestamp, but at most from a day after its acknowledgement. So its copies have the same level,
 unless it was further ahead. Only the latest copy counts: with the earliest, merging older segments would lower ranks.
 """

@@ -1,7 +1,7 @@
 """Samples U-I edges on the users' side, before the shuffle by item and before both joins.
 
 I-I pairs only the items within a segment of a user's history, and U-U only the engagers within a window of an item.
-Every random choice is a hash of the user's and the item's ID. See journal/sampling-accuracy.md.
+Every random choice is a hash of the user's and the item's ID. See journal/measurements/build/sampling-accuracy.md.
 """
 
 from typing import NamedTuple

@@ -16,7 +16,8 @@ from coengage.graph.sorting import Integers, mark_run_starts
 
 DECAY_FLOOR = 1e-3
 _HEAVIEST_TYPE_UNITS = 4  # With the default weights, a click is one unit.
-# I-I terms are proportional to strengths below this, and saturate above it. See journal/edge-weights.md.
+# I-I terms are proportional to strengths below this, and saturate above it.
+# See journal/decisions/build/edge-weights.md.
 _SATURATION_STRENGTH = 1 / 16
 # A time is an outlier if the half-life before it has less than this share of a typical half-life's engagements.
 _MIN_TRAFFIC_SHARE = 0.1

@@ -1,4 +1,4 @@
-"""The format of serving files. See journal/serving-files.md.
+"""The format of serving files. See journal/decisions/memory/serving-files.md.
 
 A file holds parts of one or more tables. A part covers a contiguous index range, and its arrays are named
 "<table>.<array>". Every part has `range`: its first index and its end.

@@ -1,4 +1,4 @@
-"""Stores of a vector's selected lanes. See journal/request-kernel.md."""
+"""Stores of a vector's selected lanes. See journal/decisions/requests/request-kernel.md."""
 
 from typing import Any
 

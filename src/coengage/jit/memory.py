@@ -66,7 +66,7 @@ def allocate_huge_pages(memory: NDArray[np.uint8]) -> None:
     """Ask Linux 6.1 or later for huge pages in aligned shared `memory`, whose content is kept.
 
     Call it rarely. Linux waits for all CPUs while it holds this process's memory map lock, so a thread that
-    allocates meanwhile blocks with the GIL held. See journal/cluster-size.md.
+    allocates meanwhile blocks with the GIL held. See journal/measurements/cluster/cluster-size.md.
     """
     if _HAS_HUGE_PAGES:
         memory[::HUGE_PAGE_SIZE].sum()  # It skips a range without any page.

@@ -1,4 +1,7 @@
-"""Kernel argument types, declared by annotations that both mypy and numba check. See journal/typed-kernels.md."""
+"""Kernel argument types, declared by annotations that both mypy and numba check.
+
+See journal/decisions/requests/typed-kernels.md.
+"""
 
 import functools
 import struct

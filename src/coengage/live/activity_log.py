@@ -1,4 +1,7 @@
-"""The activities of one shard by log offset, from which servers read frames. See journal/live-broadcast.md."""
+"""The activities of one shard by log offset, from which servers read frames.
+
+See journal/decisions/live/live-broadcast.md.
+"""
 
 import array
 import bisect

@@ -1,4 +1,4 @@
-"""What a shard's activities amount to, after its removals. See journal/user-removal.md."""
+"""What a shard's activities amount to, after its removals. See journal/decisions/live/user-removal.md."""
 
 from coengage.index.formats import NO_INDEX
 from coengage.jit.arrays import prefetch_element

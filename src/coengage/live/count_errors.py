@@ -1,4 +1,4 @@
-"""Bounds on the errors that removals leave in the counters. See journal/removal4-1-inexact-counts-without-flag.md."""
+"""Bounds on the errors that removals leave in the counters. See journal/bugs/live/inexact-counts-without-flag.md."""
 
 import math
 

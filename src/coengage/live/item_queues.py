@@ -1,4 +1,4 @@
-"""Item queues: a sample of what users engaged with next to each item. See journal/item-queues.md.
+"""Item queues: a sample of what users engaged with next to each item. See journal/decisions/live/item-queues.md.
 
 A user's hash selects the cell of an entry, and a cell keeps the entry with the highest time and owner. So a queue
 doesn't depend on the order in which the shards' activities arrive, and one user holds at most ROLE_COUNT of its cells.

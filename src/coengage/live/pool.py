@@ -1,4 +1,4 @@
-"""The active pool: each cluster's recent engagements. See journal/active-pool.md.
+"""The active pool: each cluster's recent engagements. See journal/decisions/live/active-pool.md.
 
 A cluster has one queue per stripe, a fixed sixteenth of the user hash space. An entry is one atomic word: an item key,
 a level and a time. A queue is a block of a header and 15 entries. It extends into overflow blocks only to keep each

@@ -1,4 +1,7 @@
-"""Defers the removals of a bulk deletion, so that later hides and events don't wait. See journal/user-removal.md."""
+"""Defers the removals of a bulk deletion, so that later hides and events don't wait.
+
+See journal/decisions/live/user-removal.md.
+"""
 
 from collections import deque
 from typing import NamedTuple

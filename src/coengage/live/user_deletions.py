@@ -1,4 +1,4 @@
-"""Kernels that delete a shard's own users, and derive the removals. See journal/user-removal.md."""
+"""Kernels that delete a shard's own users, and derive the removals. See journal/decisions/live/user-removal.md."""
 
 from coengage.index.formats import NO_INDEX
 from coengage.index.histories import (

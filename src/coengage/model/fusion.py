@@ -1,4 +1,7 @@
-"""Fits a FusionNetwork: a softmax over each query's candidates, trained with Adam. See journal/learned-fusion.md."""
+"""Fits a FusionNetwork: a softmax over each query's candidates, trained with Adam.
+
+See journal/decisions/ranking/learned-fusion.md.
+"""
 
 import math
 from typing import NamedTuple

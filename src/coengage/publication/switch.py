@@ -3,7 +3,7 @@
 A version is proposed, loaded by the servers, announced and committed. The commit is safe once no
 server holds a lease on the old version (server/versions/lease.py). Every decision follows from an
 observed snapshot, never from a write's reply, so a write that is lost or applied late is harmless.
-See journal/version-switch.md.
+See journal/decisions/publication/version-switch.md.
 """
 
 from collections import Counter

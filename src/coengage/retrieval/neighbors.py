@@ -18,7 +18,8 @@ from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Neighbors, Request, check_range
 from coengage.retrieval.shard import Shard, WeightedIndexes, read_bits
 
-_DEGREE_SHRINKAGE = 50.0  # Keeps the correction from favoring items with a few users. See journal/similar-items.md.
+# Keeps the correction from favoring items with a few users. See journal/decisions/ranking/similar-items.md.
+_DEGREE_SHRINKAGE = 50.0
 
 
 def _find_index(shard: Shard, table: int, node_id: bytes, count: int) -> Exchange[NDArray[np.uint32]]:

@@ -1,4 +1,7 @@
-"""The median time of the storage nodes, which no single wrong clock changes. See journal/cluster-clock.md."""
+"""The median time of the storage nodes, which no single wrong clock changes.
+
+See journal/decisions/storage/cluster-clock.md.
+"""
 
 import asyncio
 import contextlib

@@ -1,6 +1,6 @@
 """A limit on the unacknowledged bytes of all bulk responses, which bounds the network queue that other traffic meets.
 
-A window needs no estimate of the bandwidth, and leaves none unused. See journal/log-priority.md.
+A window needs no estimate of the bandwidth, and leaves none unused. See journal/decisions/log/log-priority.md.
 """
 
 import asyncio

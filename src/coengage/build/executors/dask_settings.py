@@ -43,7 +43,7 @@ def configure_dask(config: Config) -> dict[str, Any]:
         }
     )
     # Dask's batches and heartbeats wait for Tornado deadlines in Unix time, so a clock set back by 1 h would stall
-    # them for 1 h. Neither library has a setting for this: see journal/dependencies.md.
+    # them for 1 h. Neither library has a setting for this: see journal/decisions/operations/dependencies.md.
     vars(distributed.batched)["time"] = IOLoop.time = time.monotonic  # type: ignore[method-assign, assignment]
     logging.getLogger("distributed").setLevel(logging.WARNING)
     tls_files = get_tls_files(config)

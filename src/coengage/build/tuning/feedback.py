@@ -1,4 +1,6 @@
-"""Finds where a log starts to record recommendations instead of users' own choices. See journal/feedback-loop.md.
+"""Finds where a log starts to record recommendations instead of users' own choices.
+
+See journal/decisions/ranking/feedback-loop.md.
 
 Recall on such traffic rewards the ranking that produced it, so tuning on it amplifies that ranking's faults.
 """

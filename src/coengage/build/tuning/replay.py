@@ -1,4 +1,7 @@
-"""Tunes what only live traffic can show, on a replay of the log's last events. See journal/replay-tuning.md."""
+"""Tunes what only live traffic can show, on a replay of the log's last events.
+
+See journal/decisions/ranking/replay-tuning.md.
+"""
 
 import tempfile
 from collections.abc import Callable

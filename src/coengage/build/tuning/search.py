@@ -1,4 +1,7 @@
-"""Searches the unset parameters of the graph and its seeds, on held-out items. See journal/self-tuning.md."""
+"""Searches the unset parameters of the graph and its seeds, on held-out items.
+
+See journal/decisions/ranking/self-tuning.md.
+"""
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence

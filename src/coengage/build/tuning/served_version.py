@@ -1,4 +1,7 @@
-"""Tunes a large log on the served version and the events around its cut. See journal/large-log-tuning.md."""
+"""Tunes a large log on the served version and the events around its cut.
+
+See journal/decisions/ranking/large-log-tuning.md.
+"""
 
 from collections.abc import Callable
 from itertools import chain

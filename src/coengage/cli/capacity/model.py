@@ -1,4 +1,4 @@
-"""Estimates a cluster's resource use. See journal/capacity-model.md.
+"""Estimates a cluster's resource use. See journal/decisions/memory/capacity-model.md.
 
 Each quantity is a sum of terms that follow the system's structure, times coefficients that
 `python -m benchmarks.capacity_fit` fits to runs of at most 10M nodes.
@@ -45,7 +45,7 @@ COEFFICIENTS_PATH = Path(__file__).with_name("capacity_coefficients.json")
 LOG_BYTES_PER_EVENT = 9.7
 SECONDS_PER_DAY = 86_400
 _DEFAULTS = Config()
-_SECONDS_PER_PARTITION = 0.075  # Measured: see journal/build-shuffles.md.
+_SECONDS_PER_PARTITION = 0.075  # Measured: see journal/decisions/build/build-shuffles.md.
 _SECONDS_PER_FILE_GROUP = 0.6e-3  # An assumption. A partition's tasks read about 12 times from each pair of holders.
 _BROADCAST_SECONDS_PER_EVENT = 0.5e-6  # An assumption: every server applies the activities of all shards.
 _OPERAND_READS_PER_ROW = 35

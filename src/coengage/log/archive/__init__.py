@@ -1,1 +1,1 @@
-"""The archive of old event segments, in S3 or a directory. See journal/log-archive.md."""
+"""The archive of old event segments, in S3 or a directory. See journal/decisions/log/log-archive.md."""

@@ -1,7 +1,7 @@
 """Lets only one of a cluster and its copies, which have the same cluster ID, change the archive.
 
 The leader increments its term's key in etcd, and then writes the key's version to the archive. So a claim that is
-ahead of etcd comes from another copy of the storage disks. See journal/upgrades2-4-copy-erases-shared-archive.md.
+ahead of etcd comes from another copy of the storage disks. See journal/bugs/copies/copy-erases-shared-archive.md.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""The rule by which user deletions remove events. See journal/user-deletion.md.
+"""The rule by which user deletions remove events. See journal/decisions/log/user-deletion.md.
 
 A deletion outlives its user's ID as a tombstone: a keyed BLAKE2b hash of the ID, with the deletion's offset and time.
 A 32-bit fingerprint, which is much cheaper to compute, selects the few events whose IDs need that hash.

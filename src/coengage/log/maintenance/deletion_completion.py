@@ -1,4 +1,4 @@
-"""Finishes the scans that deletions had to end early. See journal/known-2-future-timestamps-restore-a-user.md.
+"""Finishes the scans that deletions had to end early. See journal/bugs/log/future-timestamps-restore-a-user.md.
 
 Until then, merges keep the events that those deletions remove but don't list, and no erasure pass covers them.
 """

@@ -1,4 +1,7 @@
-"""The schedule of the passes that remove deleted users' events from merged segments. See journal/user-deletion.md."""
+"""The schedule of the passes that remove deleted users' events from merged segments.
+
+See journal/decisions/log/user-deletion.md.
+"""
 
 import sys
 from collections.abc import Iterable, Sequence

@@ -1,4 +1,4 @@
-"""The rule by which retractions remove events. The events stay in the log. See journal/retractions.md."""
+"""The rule by which retractions remove events. The events stay in the log. See journal/decisions/log/retractions.md."""
 
 from collections.abc import Iterable, Sequence
 from typing import Annotated

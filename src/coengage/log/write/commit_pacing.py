@@ -13,7 +13,7 @@ class CommitPacer:
     """Paces commits for as long as that makes them larger. A state machine without I/O or clocks.
 
     Waiting gains nothing if every client is itself waiting for an acknowledgement. So frequent commits only start a
-    trial, which continues while batches arrive during the waits. See journal/log-commit-cost.md.
+    trial, which continues while batches arrive during the waits. See journal/decisions/log/log-commit-cost.md.
     """
 
     def __init__(self, interval: float) -> None:

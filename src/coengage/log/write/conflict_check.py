@@ -1,4 +1,4 @@
-"""Keeps a delayed write from following a later one of the same key. See journal/write-order.md.
+"""Keeps a delayed write from following a later one of the same key. See journal/decisions/log/write-order.md.
 
 Each commit stores a marker with the hashes of its keys, under the arrival time of its last request. It requires
 that its writer has compared its keys with all later markers, so a transaction that waited in a paused process fails.

@@ -1,4 +1,6 @@
-"""Keeps a user's events from being saved between a deletion's scan and its commit. See journal/write-order.md.
+"""Keeps a user's events from being saved between a deletion's scan and its commit.
+
+See journal/decisions/log/write-order.md.
 
 A commit of such events waits for the lock, and removes it after a timeout. The deletion then scans again.
 The events of an exclusive lock's users wait apart from all others, for as long as its server renews it.

@@ -1,4 +1,4 @@
-"""What orders a write among the others. See journal/write-order.md."""
+"""What orders a write among the others. See journal/decisions/log/write-order.md."""
 
 from dataclasses import dataclass, field
 

@@ -1,1 +1,4 @@
-"""Item attributes in the live state, and the request options that read them. See journal/filters.md."""
+"""Item attributes in the live state, and the request options that read them.
+
+See journal/decisions/ranking/filters.md.
+"""

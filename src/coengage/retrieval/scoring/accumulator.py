@@ -1,4 +1,4 @@
-"""Sums integer values by item key. See journal/request-kernel.md.
+"""Sums integer values by item key. See journal/decisions/requests/request-kernel.md.
 
 A request's entries are first staged in two flat arrays, `keys` and `values`. Each key's sum then goes to `scores` at
 the position of its first entry, which also breaks ties. Other positions score -1. Position 0 is reserved.

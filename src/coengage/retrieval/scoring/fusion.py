@@ -1,4 +1,7 @@
-"""Rescores a request's best candidates with the ranking's FusionNetwork. See journal/learned-fusion.md."""
+"""Rescores a request's best candidates with the ranking's FusionNetwork.
+
+See journal/decisions/ranking/learned-fusion.md.
+"""
 
 from typing import Any
 

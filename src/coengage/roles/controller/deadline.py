@@ -1,6 +1,6 @@
 """Deadline control: the share of the event, sampling and PageRank budgets with which a build finishes in time.
 
-It has no I/O or clocks. See journal/deadline-control.md.
+It has no I/O or clocks. See journal/decisions/build/deadline-control.md.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Whether a graph is held back instead of published, and for how long. See journal/quality-gate.md."""
+"""Whether a graph is held back instead of published, and for how long. See journal/decisions/build/quality-gate.md."""
 
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence

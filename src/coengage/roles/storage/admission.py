@@ -2,7 +2,7 @@
 
 A restarted node can't tell whether its disk is old. A committed write is lost only if running members that lack it
 form a majority. So a member starts either after the others have committed without it, or, if they have no quorum,
-in the order of the logs of all nodes that may have voted. See journal/storage-recovery.md.
+in the order of the logs of all nodes that may have voted. See journal/decisions/storage/storage-recovery.md.
 """
 
 import enum

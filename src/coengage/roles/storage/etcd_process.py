@@ -26,7 +26,7 @@ from coengage.transport.addresses import (
 from coengage.transport.security import get_tls_files, resolve_bind_address
 
 _PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
-# The Go runtime otherwise wakes every 20 µs while etcd works. See journal/low-rates.md.
+# The Go runtime otherwise wakes every 20 µs while etcd works. See journal/decisions/log/low-rates.md.
 _TIMER_SLACK_NANOSECONDS = 1_000_000
 _FIXED_FLAGS = {
     "logger": "zap",

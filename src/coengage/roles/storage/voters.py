@@ -2,7 +2,7 @@
 
 etcd has one voting member per storage node, so its quorum is a majority of the configured nodes. An exclusion
 replaces a node's member with one that has never started. etcd then rejects the node's old disk, and the node starts
-the new member only after its readmission. See journal/storage-recovery.md.
+the new member only after its readmission. See journal/decisions/storage/storage-recovery.md.
 """
 
 from collections.abc import Collection, Mapping

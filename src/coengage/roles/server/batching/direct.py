@@ -1,4 +1,7 @@
-"""Answers requests in one kernel call, from the sockets to the sockets. See journal/direct-responses.md."""
+"""Answers requests in one kernel call, from the sockets to the sockets.
+
+See journal/decisions/requests/direct-responses.md.
+"""
 
 import functools
 import time

@@ -1,4 +1,4 @@
-"""Decides the interval between batches. See journal/request-batching.md."""
+"""Decides the interval between batches. See journal/decisions/requests/request-batching.md."""
 
 import math
 import time
@@ -8,7 +8,8 @@ _MIN_INTERVAL = 0.002  # Half of it is the resolution of the event loop's timers
 _PROBE_PERIOD = 0.1
 _MIN_EXPECTED_BATCH_SIZE = 6
 # One interval has few arrivals, and a client that reuses its newest idle connection sends to a server's processes in
-# turns. So a process judges the arrivals at all processes, over several intervals. See journal/process-scaling.md.
+# turns. So a process judges the arrivals at all processes, over several intervals.
+# See journal/measurements/requests/process-scaling.md.
 _DECAY = 0.8
 ARRIVAL_SUMS_BYTES = 16  # Per process.
 # Observing an interval takes a second wakeup, which is a large part of a small batch's cost.

@@ -1,4 +1,7 @@
-"""Each shard's activities, from one of its replicas to every other shard's servers. See journal/live-broadcast.md."""
+"""Each shard's activities, from one of its replicas to every other shard's servers.
+
+See journal/decisions/live/live-broadcast.md.
+"""
 
 import asyncio
 import contextlib

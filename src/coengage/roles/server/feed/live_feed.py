@@ -286,7 +286,7 @@ class LiveFeed:
     async def _apply_in_background(self, apply: Callable[[], Awaitable[None]]) -> None:
         await self._wait_for_pending_chunks(_MAX_PENDING_CHUNKS - 1)
         self._pending.append(asyncio.ensure_future(apply()))
-        # The overlap takes about two cores, and delays requests. See journal/rollback.md.
+        # The overlap takes about two cores, and delays requests. See journal/decisions/publication/rollback.md.
         if self._pacer.is_busy() or self._pacer.choose_thread_count() == 1:
             await self._wait_for_pending_chunks(0)
 

@@ -1,4 +1,7 @@
-"""Kernels that turn the requests that match a pattern into queue records. See journal/request-path.md."""
+"""Kernels that turn the requests that match a pattern into queue records.
+
+See journal/decisions/requests/request-path.md.
+"""
 
 from coengage.jit.arrays import as_int64, copy_elements
 from coengage.jit.intrinsics import compile_helper, compile_inline

@@ -1,4 +1,6 @@
-"""Lets kernels encrypt and decrypt with a session of the `ssl` module. See journal/request-styles.md.
+"""Lets kernels encrypt and decrypt with a session of the `ssl` module.
+
+See journal/decisions/requests/request-styles.md.
 
 It uses only OpenSSL's documented functions. The `ssl` module still configures, negotiates and frees each session.
 """

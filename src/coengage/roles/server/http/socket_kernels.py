@@ -1,4 +1,7 @@
-"""Kernels that receive requests from sockets and send responses to them. See journal/request-path.md."""
+"""Kernels that receive requests from sockets and send responses to them.
+
+See journal/decisions/requests/request-path.md.
+"""
 
 import select
 

@@ -1,4 +1,7 @@
-"""The arrival time of a write, which a pause of the server must not change. See journal/write-order.md."""
+"""The arrival time of a write, which a pause of the server must not change.
+
+See journal/decisions/log/write-order.md.
+"""
 
 import time
 

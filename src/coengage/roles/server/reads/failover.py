@@ -1,6 +1,6 @@
 """A server whose log tail lags passes its reads to a current server, which never passes them on.
 
-See journal/lagging-server.md.
+See journal/decisions/requests/lagging-server.md.
 """
 
 import asyncio

@@ -1,4 +1,7 @@
-"""Limits on a busy server's background work, which would delay its requests. See journal/publication-latency.md."""
+"""Limits on a busy server's background work, which would delay its requests.
+
+See journal/decisions/publication/publication-latency.md.
+"""
 
 import asyncio
 import time

@@ -1,4 +1,7 @@
-"""The time after which a shard read is repeated on another replica. See journal/network-tail.md."""
+"""The time after which a shard read is repeated on another replica.
+
+See journal/measurements/requests/network-tail.md.
+"""
 
 MIN_HEDGE_DELAY = 0.004
 MAX_HEDGE_DELAY = 0.25

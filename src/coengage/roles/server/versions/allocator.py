@@ -1,6 +1,7 @@
 """Owns the shared memory of versions, and frees it gradually while the server is busy.
 
-A virtual machine's network can stall while its host reclaims much free memory. See journal/publication-latency.md.
+A virtual machine's network can stall while its host reclaims much free memory.
+See journal/decisions/publication/publication-latency.md.
 """
 
 import asyncio

@@ -1,4 +1,7 @@
-"""A verified copy of a shard's files in sealed shared memory, which nothing can write. See journal/shard-image.md."""
+"""A verified copy of a shard's files in sealed shared memory, which nothing can write.
+
+See journal/decisions/memory/shard-image.md.
+"""
 
 import asyncio
 import contextlib

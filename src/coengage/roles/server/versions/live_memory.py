@@ -1,4 +1,7 @@
-"""Requests the version that frees a server's memory, or completes its live state. See journal/server-memory.md."""
+"""Requests the version that frees a server's memory, or completes its live state.
+
+See journal/decisions/memory/server-memory.md.
+"""
 
 import asyncio
 import contextlib

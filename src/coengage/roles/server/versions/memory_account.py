@@ -1,4 +1,7 @@
-"""All memory that a server holds for one version, and what the version may add. See journal/server-memory.md."""
+"""All memory that a server holds for one version, and what the version may add.
+
+See journal/decisions/memory/server-memory.md.
+"""
 
 import array
 from collections.abc import Callable

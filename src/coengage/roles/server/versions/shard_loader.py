@@ -1,4 +1,7 @@
-"""Loads shards into memory, and keeps the previous version's on standby for a rollback. See journal/rollback.md."""
+"""Loads shards into memory, and keeps the previous version's on standby for a rollback.
+
+See journal/decisions/publication/rollback.md.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
