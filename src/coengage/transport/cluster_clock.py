@@ -37,7 +37,7 @@ class ClusterTime(NamedTuple):
 
     earliest_ms: int
     latest_ms: int
-    expiry_ms: int  # Data expires by this time: `earliest_ms` without a majority's recent forward steps.
+    expiry_ms: int  # Data expires by this time: the median without the recent steps, if that is lower.
 
 
 class _Offsets(NamedTuple):
@@ -58,7 +58,7 @@ class _Offsets(NamedTuple):
 
 class _Report(NamedTuple):
     unix_time: float
-    forward_step: float
+    step: float  # The net change of the wall clock in the last _STEP_RETENTION seconds.
     agreed_time: float = 0.0  # By the node's own ClusterClock, or 0 if that has never seen an agreement.
 
 
@@ -74,14 +74,15 @@ class ClockService:
     def __init__(self, clock: "ClusterClock | None" = None) -> None:
         self._clock = clock
         self.route = web.get("/v1/clock", self._handle_request)
-        self._reports: deque[tuple[float, float]] = deque()  # (monotonic time, wall clock offset), both ascending.
+        self._reports: deque[tuple[float, float]] = deque()  # (monotonic time, wall clock offset), oldest first.
 
     def report_time(self) -> tuple[float, float]:
-        """Return the Unix time, and the seconds by which it has stepped forward since a recent report."""
+        """Return the Unix time, and its net step in seconds since the oldest recent report. A backward one is negative.
+
+        All nodes measure over the same period, so the median of their times less their steps is an earlier median.
+        """
         unix_time, now = time.time(), read_clock()
         offset = unix_time - now
-        while self._reports and self._reports[-1][1] >= offset:
-            self._reports.pop()
         self._reports.append((now, offset))
         while self._reports[0][0] < now - _STEP_RETENTION:
             self._reports.popleft()
@@ -207,7 +208,7 @@ class ClusterClock:
         send_time = read_clock()
         try:
             async with asyncio.timeout(SYNC_TIMEOUT):
-                unix_time, forward_step, agreed_time = _Report(*await self._files.read_clock(address))
+                unix_time, step, agreed_time = _Report(*await self._files.read_clock(address))
         except (UnavailableError, TimeoutError):
             return None
         if (receive_time := read_clock()) - send_time > SYNC_TIMEOUT:  # This process was paused.
@@ -219,7 +220,7 @@ class ClusterClock:
                 earliest, latest = max(earliest, known.earliest), min(latest, known.latest)
         error = unix_time - agreed_time
         agreed_offsets = _Offsets(earliest - error, latest - error, earliest - error) if agreed_time else None
-        sample = _Sample(_Offsets(earliest, latest, earliest - forward_step), agreed_offsets, receive_time)
+        sample = _Sample(_Offsets(earliest, latest, earliest - step), agreed_offsets, receive_time)
         self._last_samples[address] = sample
         return sample
 
