@@ -32,9 +32,19 @@ class DirectQueue(CommitQueue):
 
     _max_batch_count = 1000  # Each write ID takes one of a transaction's 4,096 operations.
 
-    def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float) -> None:
+    def __init__(
+        self, committer: Committer, markers: MarkerStore, max_batch_age: float, commit_interval: float = 0.0
+    ) -> None:
+        """Commits are at least `commit_interval` seconds apart, unless a group fills."""
         super().__init__(max_batch_age)
         self._committer, self._markers = committer, markers
+        self._commit_interval, self._next_commit_time = commit_interval, 0.0
+
+    async def _wait_until_due(self, group: Group) -> None:
+        await group.is_nonempty.wait()
+        if (delay := self._next_commit_time - read_clock()) > 0:
+            await wait_for_event(group.is_full, delay)
+        self._next_commit_time = read_clock() + self._commit_interval
 
     async def _save_group(self, group: Group) -> None:
         batches = sorted(group.batches, key=lambda batch: batch.origin.received_at)
@@ -83,8 +93,10 @@ class RecordQueue(DirectQueue):
 class _KeyValueQueue(RecordQueue):
     """For records of which only each key's last has an effect."""
 
-    def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float) -> None:
-        super().__init__(committer, markers, max_batch_age)
+    def __init__(
+        self, committer: Committer, markers: MarkerStore, max_batch_age: float, commit_interval: float = 0.0
+    ) -> None:
+        super().__init__(committer, markers, max_batch_age, commit_interval)
         self._continuity = ClockContinuity(markers)
 
     async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
@@ -110,10 +122,6 @@ class RetractionQueue(RecordQueue):
 
 class AttributeQueue(_KeyValueQueue):
     _record_type = RecordType.ATTRIBUTE
-    _next_commit_time = 0.0
 
-    async def _wait_until_due(self, group: Group) -> None:
-        await group.is_nonempty.wait()
-        if (delay := self._next_commit_time - read_clock()) > 0:
-            await wait_for_event(group.is_full, delay)
-        self._next_commit_time = read_clock() + _ATTRIBUTE_COMMIT_INTERVAL
+    def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float) -> None:
+        super().__init__(committer, markers, max_batch_age, _ATTRIBUTE_COMMIT_INTERVAL)

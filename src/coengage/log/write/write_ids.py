@@ -19,6 +19,8 @@ _SAVED, _CANCELLED = b"saved", b"cancelled"  # The path of the request follows _
 ID_PATTERN = re.compile(r"[0-9]{15}-[0-9a-f]{16}")
 _RETENTION_MS = 240_000  # After the deadline. It exceeds EPOCH_TIMEOUT, which ends a paused writer's commit.
 _MAX_TIMEOUT_MS = 3_600_000
+_MAX_CANCELLATION_MS = 86_400_000  # A write with a later deadline is refused for 23 hours without any key.
+_INVALID_DEADLINE_MS = 10**13  # In 2286. Release 0.5.1 stored the cancellations of such deadlines.
 
 
 def validate_write_id(write_id: str) -> str:
@@ -45,9 +47,16 @@ def get_result_key(write_id: str, path: str) -> str:
     return _IDS_PREFIX + write_id + _RESULT_SUFFIX + path
 
 
-async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str]) -> int:
-    """Return an offset above which no write with one of `write_ids` is ever saved."""
-    operations = [Put(_IDS_PREFIX + validate_write_id(write_id), _CANCELLED) for write_id in set(write_ids)]
+async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str], now: ClusterTime) -> int:
+    """Return an offset above which no write with one of `write_ids` is saved. Every stored key expires."""
+    deadlines_ms = {write_id: _get_deadline_ms(validate_write_id(write_id)) for write_id in write_ids}
+    operations: list[Operation] = [
+        Put(_IDS_PREFIX + write_id, _CANCELLED)
+        for write_id, deadline_ms in deadlines_ms.items()
+        if now.expiry_ms - _RETENTION_MS <= deadline_ms <= now.latest_ms + _MAX_CANCELLATION_MS
+    ]
+    invalid_keys = Delete(f"{_IDS_PREFIX}{_INVALID_DEADLINE_MS:015d}", end=f"{_IDS_PREFIX}:")  # ":" follows "9".
+    operations += [create_id_expiry(now.expiry_ms), invalid_keys]
     return (await etcd.txn([], operations, idempotent=True)).revision
 
 

@@ -1,4 +1,4 @@
-"""A server's appends to the log. A relay commits live events, and the server commits all other records."""
+"""A server's appends to the log. A relay commits live events without a write ID, and the server all else."""
 
 import asyncio
 from collections.abc import Sequence
@@ -64,7 +64,8 @@ class LogWriter:
         self._deletion_markers = markers[RecordType.DELETION]
         self._command_markers = MarkerStore(etcd, reader, self.clock, COMMAND_MARKERS_PREFIX)
         self._live_queue = _LiveQueue(config, self._relay, markers[RecordType.DELETION])
-        self._backfill_queue = _BackfillQueue(config, create_committer(), markers[RecordType.DELETION])
+        self._backfill_queue = _DirectEventQueue(config, create_committer(), self._deletion_markers, is_live=False)
+        self._write_id_queue = _DirectEventQueue(config, create_committer(), self._deletion_markers, is_live=True)
         self._attribute_queue = AttributeQueue(create_committer(), markers[RecordType.ATTRIBUTE], MAX_BATCH_AGE)
         self._attribute_names: set[str] = set()  # Those that this writer has registered.
         self._hide_queue = HideQueue(create_committer(), markers[RecordType.HIDE], MAX_BATCH_AGE)
@@ -78,7 +79,7 @@ class LogWriter:
         loops = [
             self._backpressure.run(),
             self.clock.run(),
-            *(queue.run() for queue in (*queues, self._attribute_queue)),
+            *(queue.run() for queue in (*queues, self._attribute_queue, self._write_id_queue)),
         ]
         self._tasks = [asyncio.create_task(loop) for loop in loops]
         return self
@@ -92,10 +93,14 @@ class LogWriter:
         self, events: pa.Table, *, backfill: bool = False, origin: WriteOrigin | None = None
     ) -> int:
         """Save `events` (EVENT_SCHEMA) and return their offset. After UnavailableError, they may be saved or not."""
+        queue: CommitQueue = self._live_queue
         if backfill:
             await self._backpressure.wait_for_compaction()
+            queue = self._backfill_queue
+        elif origin and origin.write_id:  # A relay commits whole groups, so it can't leave out one batch's copy.
+            queue = self._write_id_queue
         self._backpressure.check_segment_count()
-        return await self._append_rows(self._backfill_queue if backfill else self._live_queue, events, origin)
+        return await self._append_rows(queue, events, origin)
 
     async def append_attributes(self, rows: pa.Table, *, origin: WriteOrigin | None = None) -> int:
         """Save `rows` (ATTRIBUTE_SCHEMA) and return their offset."""
@@ -119,7 +124,7 @@ class LogWriter:
 
     async def cancel_writes(self, write_ids: Sequence[str]) -> int:
         """Return an offset above which none of the writes is saved. A deletion among them may already be."""
-        offset = await cancel_write_ids(self._etcd, write_ids)
+        offset = await cancel_write_ids(self._etcd, write_ids, await self.clock.read_time())
         await wait_for_deletion_times(self._deletion_markers)
         return offset
 
@@ -145,13 +150,15 @@ def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
     return add_slots(concatenate_events(tables).combine_chunks())
 
 
-class _BackfillQueue(DirectQueue):
-    def __init__(self, config: Config, committer: Committer, deletion_markers: MarkerStore) -> None:
-        super().__init__(committer, deletion_markers, MAX_BACKFILL_AGE)
+class _DirectEventQueue(DirectQueue):
+    def __init__(self, config: Config, committer: Committer, deletion_markers: MarkerStore, *, is_live: bool) -> None:
+        max_batch_age = MAX_BATCH_AGE if is_live else MAX_BACKFILL_AGE
+        super().__init__(committer, deletion_markers, max_batch_age, config.log.commit_interval if is_live else 0.0)
+        self._is_live = is_live
         self._config, self._lock_check = config, UnlockedUsersCheck(deletion_markers.etcd, deletion_markers.clock)
 
     async def _encode_batches(self, batches: Sequence[Batch]) -> SegmentWrite:
-        return await _encode_events(self._config, batches)
+        return await _encode_events(self._config, batches, is_live=self._is_live)
 
     async def _commit_batches(self, batches: Sequence[Batch], checks: Sequence[CommitCheck]) -> int:
         tables = [batch.rows for batch in batches]
@@ -249,10 +256,12 @@ class _LiveQueue(CommitQueue):
         return response.offset
 
 
-async def _encode_events(config: Config, batches: Sequence[Batch], block_width: int | None = None) -> SegmentWrite:
+async def _encode_events(
+    config: Config, batches: Sequence[Batch], block_width: int | None = None, *, is_live: bool = False
+) -> SegmentWrite:
     def encode_group() -> SegmentWrite:
         rows = combine_batches([batch.rows for batch in batches])
-        return encode_segment(rows, configured_types=config.events.weights, block_width=block_width)
+        return encode_segment(rows, is_live=is_live, configured_types=config.events.weights, block_width=block_width)
 
     is_small = sum(batch.rows.get_total_buffer_size() for batch in batches) < _MAX_INLINE_BYTES
     return encode_group() if is_small else await asyncio.to_thread(encode_group)
