@@ -1,5 +1,6 @@
 import asyncio
 import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -8,6 +9,7 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import NODES_PREFIX, Registration, leave_cluster, read_members, remove_node
+from coengage.roles.controller.graph_file_monitor import GraphFileMonitor
 from tests.support.waiting import wait_until_async
 
 
@@ -19,7 +21,7 @@ async def register_node(etcd, config, role="worker", **options):
 
 
 async def read_addresses(etcd):
-    return tuple([node.address for node in nodes] for nodes in await read_members(etcd))
+    return tuple([node.address for node in nodes] for nodes in (await read_members(etcd))[:2])
 
 
 async def test_failed_node_is_down_until_it_returns_leaves_or_is_removed(etcd, etcd_config):
@@ -38,6 +40,18 @@ async def test_failed_node_is_down_until_it_returns_leaves_or_is_removed(etcd, e
     await cancel_tasks(await register_node(etcd, etcd_config, "storage"))
     with pytest.raises(InvalidInputError, match="is a storage node"):
         await remove_node(etcd, name)
+
+
+async def test_erasure_waits_for_a_departed_node_until_it_returns_or_is_removed(etcd, etcd_config):
+    files = Mock(list_files=AsyncMock(return_value=[]))
+    monitor = GraphFileMonitor(etcd, files, lambda: [Mock(log_offset=2, build_id="new")])
+    for _ in range(2):
+        await cancel_tasks(await register_node(etcd, etcd_config))
+        assert not await monitor.has_graphs_before(1)
+        await leave_cluster(etcd_config)
+        assert await monitor.has_graphs_before(1)
+    assert await remove_node(etcd, etcd_config.node.name)
+    assert not await monitor.has_graphs_before(1)
 
 
 async def test_duplicate_name_is_refused_and_leaves_the_original_registered(etcd, etcd_config):

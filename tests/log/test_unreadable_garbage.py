@@ -69,7 +69,7 @@ async def test_unreadable_directory_may_hold_any_segment(log, tmp_path, monkeypa
 
 async def test_unreadable_directory_may_hold_an_old_graph(tmp_path, monkeypatch):
     files = Mock(list_files=AsyncMock(return_value=list_with_unreadable_directory(tmp_path, monkeypatch, "old")))
-    members = Mock(live=[Mock(role="worker")], down=[])
+    members = Mock(live=[Mock(role="worker")], down=[], departed=[])
     monkeypatch.setattr(graph_file_monitor, "read_members", AsyncMock(return_value=members))
     monitor = graph_file_monitor.GraphFileMonitor(None, files, lambda: [Mock(log_offset=2, build_id="new")])
     assert await monitor.has_graphs_before(1)

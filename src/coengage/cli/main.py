@@ -23,7 +23,7 @@ COMMANDS = {
     "recommend": ("recommend", "Print a user's candidates."),
     "recommend-all": ("recommend_all", "Write every user's candidates as Parquet."),
     "status": ("status", "Print the version, the build and the nodes."),
-    "remove-node": ("remove_node", "Stop listing a node that is down and won't return."),
+    "remove-node": ("remove_node", "Stop listing a node that won't return."),
     "rollback": ("rollback", "Republish the previous version."),
     "publish": ("held_graph", "Publish the graph that is held back."),
     "discard": ("held_graph", "Discard the graph that is held back."),

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -15,11 +15,12 @@ from coengage.config.usage import compute_setting_digests, get_sharing_roles
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import process_membership
 from coengage.core.resources import read_memory
-from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Put, Range
+from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.etcd.poll_timing import get_aligned_delay
 
 NODES_PREFIX = "/nodes/"
 KNOWN_NODES_PREFIX = "/known-nodes/"
+DEPARTED_NODES_PREFIX = "/departed-nodes/"
 FORMAT_VERSION = 2
 LEASE_TTL_SECONDS = 10
 _RENEWALS_PER_TTL = 4
@@ -50,6 +51,7 @@ class NodeInfo(msgspec.Struct, frozen=True):
 class Members(NamedTuple):
     live: list[NodeInfo]
     down: list[NodeInfo]  # Their leases have ended, and they have neither left nor been removed.
+    departed: Sequence[NodeInfo] = ()  # Servers and workers that have left, and whose disks may still hold user data.
 
 
 def group_by_setting(nodes: Iterable[NodeInfo], names: Iterable[str] = ()) -> dict[str, dict[str | None, list[str]]]:
@@ -75,15 +77,16 @@ async def list_nodes(etcd: EtcdClient, role: Role | None = None) -> list[NodeInf
 
 
 async def read_members(etcd: EtcdClient) -> Members:
-    result = await etcd.txn([], [Range(NODES_PREFIX, prefix=True), Range(KNOWN_NODES_PREFIX, prefix=True)])
-    live_nodes, known_nodes = (list(map(_decode_node, read.items)) for read in result.ranges)
+    prefixes = NODES_PREFIX, KNOWN_NODES_PREFIX, DEPARTED_NODES_PREFIX
+    result = await etcd.txn([], [Range(prefix, prefix=True) for prefix in prefixes])
+    live_nodes, known_nodes, departed_nodes = (list(map(_decode_node, read.items)) for read in result.ranges)
     live_names = {node.name for node in live_nodes}
-    return Members(live_nodes, [node for node in known_nodes if node.name not in live_names])
+    return Members(live_nodes, [node for node in known_nodes if node.name not in live_names], departed_nodes)
 
 
 async def remove_node(etcd: EtcdClient, name: str) -> bool:
-    """Stop listing a node that is down. Return False if no node has `name`."""
-    if (item := await etcd.get(KNOWN_NODES_PREFIX + name)) is None:
+    """Stop listing a node that is down or has left. Return False if no node has `name`."""
+    if (item := await etcd.get(KNOWN_NODES_PREFIX + name) or await etcd.get(DEPARTED_NODES_PREFIX + name)) is None:
         return False
     if _decode_node(item).role == "storage":
         raise InvalidInputError(f"{name} is a storage node, and the number of storage nodes is fixed: replace it")
@@ -100,8 +103,10 @@ async def leave_cluster(config: Config) -> None:
             item = await etcd.get(KNOWN_NODES_PREFIX + config.node.name)
             if item and _decode_node(item).address == config.node.address:
                 is_unchanged = Compare(item.key, "mod_revision", "==", item.mod_revision)
-                deletions = [Delete(item.key), Delete(NODES_PREFIX + config.node.name)]
-                await etcd.txn([is_unchanged], deletions, idempotent=True)
+                operations: list[Operation] = [Delete(item.key), Delete(NODES_PREFIX + config.node.name)]
+                if _decode_node(item).role in ("server", "worker"):
+                    operations.append(Put(DEPARTED_NODES_PREFIX + config.node.name, item.value))
+                await etcd.txn([is_unchanged], operations, idempotent=True)
 
 
 class Registration:
@@ -176,7 +181,8 @@ class Registration:
             # The condition also keeps a delayed duplicate from attaching the key to an older lease.
             is_unchanged = Compare(key, "mod_revision", "==", item.mod_revision if item else 0)
             puts = [Put(key, value, self._lease), Put(KNOWN_NODES_PREFIX + node.name, value)]
-            if (await self._etcd.txn([is_unchanged], puts, idempotent=True)).succeeded:
+            operations: list[Operation] = [*puts, Delete(DEPARTED_NODES_PREFIX + node.name)]
+            if (await self._etcd.txn([is_unchanged], operations, idempotent=True)).succeeded:
                 self._stored_node = node
                 self.is_registered.set()
 

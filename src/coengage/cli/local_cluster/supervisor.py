@@ -25,7 +25,7 @@ from coengage.cli.local_cluster.layout import (
     write_storage_state,
 )
 from coengage.cli.local_cluster.process import NodeProcess
-from coengage.cli.local_cluster.unused_directories import delete_unused_directories
+from coengage.cli.local_cluster.unused_directories import delete_unused_directories, remove_unused_nodes
 from coengage.config import load_config
 from coengage.config.cluster import PORTS_PER_NODE
 from coengage.core.directory_owner import lock_directory
@@ -62,10 +62,13 @@ def run_local_cluster(options: LocalClusterOptions) -> Iterator["Supervisor"]:
         for port in range(options.port, nodes[-1][1].node.port + PORTS_PER_NODE):
             bind_port(resolve_bind_address(config), port).close()
         write_storage_state(options, is_bootstrapped=is_storage_bootstrapped(options))
-        delete_unused_directories(options.data_directory, {node.node.name for _, node in nodes})
+        node_names = {node.node.name for _, node in nodes}
+        delete_unused_directories(options.data_directory, node_names)
         supervisor = Supervisor([NodeProcess(*node, options.data_directory) for node in nodes], options.data_directory)
         try:
             supervisor.start()
+            with contextlib.suppress(UnavailableError):  # The status then names them, and the next start repeats this.
+                asyncio.run(remove_unused_nodes(nodes[0][1], node_names))
             write_storage_state(options, is_bootstrapped=True)
             supervisor.publish_description()
             yield supervisor

@@ -28,6 +28,8 @@ class GraphFileMonitor:
         if offset != self._offset:
             self._offset, self._old_directories = offset, {}
         members = await read_members(self._etcd)
+        if members.departed:  # Only the operator knows whether their disks were erased.
+            return True
         nodes = [node for node in members.live + members.down if node.role in ("server", "worker")]
         build_ids = tuple(graph.build_id for graph in graphs)
         return any(await asyncio.gather(*(self._has_old_directories(node, build_ids) for node in nodes)))

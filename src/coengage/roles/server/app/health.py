@@ -129,6 +129,12 @@ def _check_log(state: ClusterState) -> Iterator[Problem]:
         yield Problem(f"the log is full: segment_count={state.log.segment_count}", ("writes",))
     if state.log and (erasure := state.log.erasure) and erasure.due_at and erasure.due_at < time.time():
         yield Problem(f"the erasure of deleted users is overdue: {erasure.pending_deletion_count} are pending")
+    if state.log and state.log.erasure and state.log.erasure.pending_deletion_count:
+        for departed_node in state.members.departed:
+            yield Problem(
+                f"{departed_node.name} has left, and its disk may hold deleted users: start it, "
+                f"or delete its data directory and run `coengage remove-node {departed_node.name}`"
+            )
     for segment in state.log.damaged_segments if state.log else ():
         yield Problem(
             f"segment {segment.name} with {segment.row_count} {segment.record_type} rows has no intact copy: "

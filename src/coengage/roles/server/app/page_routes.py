@@ -83,7 +83,7 @@ async def get_traffic(context: ServerContext) -> Traffic:
         return msgspec.convert(value, ServerTraffic)
 
     live, down = (
-        [node.address for node in nodes if node.role == "server"] for nodes in await read_members(context.etcd)
+        [node.address for node in nodes if node.role == "server"] for nodes in (await read_members(context.etcd))[:2]
     )
     servers = await asyncio.gather(*map(fetch_traffic, live))
     return Traffic(list(filter(None, servers)), len(live + down), LATENCY_BOUNDS)
