@@ -47,7 +47,6 @@ def test_extra_round_keeps_its_readable_events(tmp_path, monkeypatch):
     assert builder.aggregates.unread_offset == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="graphs8-2: only two extra rounds are read")
 def test_reread_without_time_publishes_no_empty_graph_after_unused_events(tmp_path):
     builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100)
     now_ms = max(append_day(log, day, event_count=50) for day in range(2))

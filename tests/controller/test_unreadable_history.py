@@ -156,7 +156,6 @@ def test_only_wholly_retracted_segments_are_excluded(events, expected_offsets):
     assert [segment.last_offset for segment in remaining] == expected_offsets
 
 
-@pytest.mark.xfail(strict=True, raises=BuildError, reason="graphs8-3: a partly retracted segment counts whole")
 def test_retraction_does_not_wait_for_the_retracted_rows_of_an_unreadable_merged_segment(tmp_path, monkeypatch):
     builder, config = Builder(tmp_path, log := MemoryLog()), create_config(100_000)
     append_day(log, 0, event_count=10)

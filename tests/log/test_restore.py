@@ -54,7 +54,9 @@ async def manifest(log, tmp_path, monkeypatch):
     return manifest
 
 
-async def test_restore_keeps_the_effect_of_retractions_and_of_the_records_in_their_ranges(log, tmp_path):
+@pytest.mark.parametrize("part_bytes", [1, 1 << 30])
+async def test_restore_keeps_retractions_and_the_records_in_their_ranges(log, tmp_path, monkeypatch, part_bytes):
+    monkeypatch.setattr(restoration, "_PART_BYTES", part_bytes)
     offsets = [await log.append_events(100, backfill=index % 2 == 1) for index in range(6)]
     await log.writer.append_hides(["hidden"])
     await log.delete_user("user-1")
@@ -70,7 +72,10 @@ async def test_restore_keeps_the_effect_of_retractions_and_of_the_records_in_the
     await restore(log, tmp_path)
     assert await read_events(log) == expected_events
     assert await log.read_hides() == {"hidden": True}
-    assert not (await read_catalog(log.etcd)).retraction_segments
+    records = await read_records(log, RecordType.RETRACTION, "event_range")
+    for (event_range,) in records:
+        await log.writer.append_retraction(EventRange(**json.loads(event_range)), is_undo=True)
+    assert await read_events(log) == get_expected_events(log)
 
 
 @pytest.mark.parametrize("name", ["backup_v1", "backup_0_4_0"])

@@ -11,6 +11,7 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from coengage.config import Config
@@ -23,8 +24,8 @@ from coengage.log.archive.state import read_archive_state
 from coengage.log.backup.contents import SegmentContent, reduce_records, rewrite_segments
 from coengage.log.backup.manifest import BackupFile, BackupManifest, read_backup
 from coengage.log.backup.verification import ReportProgress, add_losses, describe_losses, read_segment
-from coengage.log.format.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, keep_last_rows, replace_column
-from coengage.log.format.segment import MERGED_DIRECTORY, encode_merged_segment
+from coengage.log.format.records import KEY_COLUMNS, ROW_SCHEMAS, RecordType, add_slots, keep_last_rows, replace_column
+from coengage.log.format.segment import MERGED_DIRECTORY, Segment, encode_merged_segment
 from coengage.log.format.tombstones import Tombstones
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
@@ -33,6 +34,7 @@ from coengage.log.metadata.catalog import (
     BUNDLES_PREFIX,
     COMMIT_COUNTER_KEY,
     NEWEST_KEY,
+    NEWEST_RETRACTION_KEY,
     SEGMENTS_PREFIX,
     TIMES_CHECKED_KEY,
     read_catalog,
@@ -40,7 +42,7 @@ from coengage.log.metadata.catalog import (
 from coengage.log.metadata.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.metadata.hash_key import encode_hash_key, get_hash_key
 from coengage.log.metadata.restore_state import RESTORE_KEY, RESTORED_KEY, RestoreState
-from coengage.log.read.retractions import decode_retractions, remove_retracted
+from coengage.log.read.retractions import EventRange, create_retraction, decode_retractions, match_unretracted
 from coengage.log.write.quorum import QuorumUploader
 from coengage.migrations.directives import convert_directives
 from coengage.transport.files.client import FileClient
@@ -110,7 +112,8 @@ class _Part(NamedTuple):
 def _plan_parts(manifest: BackupManifest) -> list[_Part]:
     """The events come after the deletions, so that they have higher offsets than those that they survived.
 
-    Retractions name the old offsets, so they are applied to the events instead of being restored.
+    Retractions name the old offsets. So the retracted events of a part get an offset of their own, and new retractions
+    of those offsets follow the last part.
     """
     parts = [_Part(record_type, []) for record_type in KEY_COLUMNS if record_type != RecordType.RETRACTION]
     part_size = _PART_BYTES
@@ -198,6 +201,8 @@ class _Restorer:
                 is_unchanged = Compare(RESTORE_KEY, "mod_revision", "==", item.mod_revision)
                 if state.finished_count < len(parts):
                     await self._commit_part(parts[state.finished_count], state, is_unchanged)
+                elif state.retracted_ranges:
+                    await self._commit_retractions(state, is_unchanged)
                 else:
                     await self._finish_restore(state, is_unchanged)
                 outage_start = None
@@ -208,11 +213,17 @@ class _Restorer:
                 await asyncio.sleep(_RETRY_INTERVAL)
 
     async def _commit_part(self, part: _Part, state: RestoreState, is_unchanged: Compare) -> None:
+        retracted_count = 0
+
         def set_offset(rows: pa.Table) -> pa.Table:
             return replace_column(rows, "offset", pa.repeat(offset, len(rows)))
 
         def convert_events(rows: pa.Table) -> pa.Table:
-            events = set_offset(self._tombstones.remove_deleted(remove_retracted(rows, self._retractions)))
+            nonlocal retracted_count
+            events = self._tombstones.remove_deleted(rows)
+            is_kept = match_unretracted(events, self._retractions)
+            retracted_count += len(events) - int(is_kept.sum())
+            events = replace_column(events, "offset", pa.array(np.where(is_kept, first_offset, offset)))
             return replace_column(events, "backfill", pa.repeat(True, len(events)))
 
         def convert_attributes(rows: pa.Table) -> pa.Table:
@@ -226,12 +237,15 @@ class _Restorer:
         state = self._add_record_losses(state, _EVENT_FILTER_TYPES if is_event_part else [part.record_type])
         # The epoch starts after the previous part's commit, so its revision is above all earlier offsets.
         epoch = self._epoch = await start_epoch(self._etcd, self._epoch)
+        first_offset = epoch.revision
+        if is_event_part and self._retractions:  # A second revision is the offset of the retracted events.
+            epoch = self._epoch = await start_epoch(self._etcd, epoch)
         name, offset = epoch.get_next_name(MERGED_DIRECTORY), epoch.revision
         if part.record_type == RecordType.EVENT:
             segment, blocks = await asyncio.to_thread(
-                rewrite_segments, contents, convert_events, name, (offset, offset)
+                rewrite_segments, contents, convert_events, name, (first_offset, offset)
             )
-            state = msgspec.structs.replace(state, event_count=state.event_count + segment.row_count)
+            state = _add_events(state, segment, retracted_count)
         elif part.record_type == RecordType.ATTRIBUTE:
             segment, blocks = await asyncio.to_thread(
                 rewrite_segments, contents, convert_attributes, name, (offset, offset)
@@ -247,6 +261,20 @@ class _Restorer:
             operations.append(encode_erasure_state(ErasureState(purged_offset=offset)))
             if not state.has_discarded_restore:
                 operations.append(encode_erased_offset(offset))
+        await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
+        await epoch.commit_segment(self._etcd, segment, operations, [is_unchanged])
+
+    async def _commit_retractions(self, state: RestoreState, is_unchanged: Compare) -> None:
+        epoch = self._epoch = await start_epoch(self._etcd, self._epoch)
+        rows = pa.concat_tables(create_retraction(EventRange(*bounds), False) for bounds in state.retracted_ranges)
+        time_ms = max((retraction.acknowledged_at for retraction in self._retractions), default=0)
+        for column, value in ("offset", epoch.revision), ("acknowledged_at", time_ms):
+            rows = rows.append_column(column, pa.repeat(value, len(rows)))
+        segment, blocks = encode_merged_segment(
+            epoch.get_next_name(MERGED_DIRECTORY), RecordType.RETRACTION, add_slots(rows)
+        )
+        state = msgspec.structs.replace(state, retracted_ranges=())
+        operations = [Put(RESTORE_KEY, msgspec.json.encode(state)), Put(NEWEST_RETRACTION_KEY, b"")]
         await self._uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
         await epoch.commit_segment(self._etcd, segment, operations, [is_unchanged])
 
@@ -270,6 +298,20 @@ class _Restorer:
         if state.event_count:
             operations.append(Put(NEWEST_KEY, b""))  # The controller starts its first build once this key exists.
         await self._etcd.txn([is_unchanged], operations, idempotent=True)
+
+
+def _add_events(state: RestoreState, segment: Segment, retracted_count: int) -> RestoreState:
+    """Record a part, whose retracted events have the last offset of `segment`. Adjacent ranges are joined."""
+    if kept_count := segment.row_count - retracted_count:
+        state = msgspec.structs.replace(
+            state, event_count=state.event_count + kept_count, last_kept_offset=segment.first_offset
+        )
+    ranges = list(state.retracted_ranges)
+    if retracted_count:
+        is_adjacent = bool(ranges) and ranges[-1][1] > state.last_kept_offset
+        first_offset = segment.last_offset if kept_count else segment.first_offset
+        ranges.append((ranges.pop()[0] if is_adjacent else first_offset, segment.last_offset))
+    return msgspec.structs.replace(state, retracted_ranges=tuple(ranges), format_version=3)
 
 
 def _add_losses(state: RestoreState, contents: list[SegmentContent]) -> RestoreState:

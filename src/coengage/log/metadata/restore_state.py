@@ -21,7 +21,10 @@ class RestoreState(msgspec.Struct, frozen=True):
     counted_checksums: frozenset[str] = frozenset()  # Of the record files that `lost_counts` includes.
     published_time_ms: int | None = None  # The source had published the events that it acknowledged before this.
     has_discarded_restore: bool = False  # Disks may still hold the files of a restore that this one replaced.
-    format_version: Literal[1, 2] = 2  # Version 1 counts the record files' losses only at the end.
+    # Inclusive offset ranges of retracted events, until their retractions are committed. Since format version 3.
+    retracted_ranges: tuple[tuple[int, int], ...] = ()
+    last_kept_offset: int = 0  # Of the last restored event that is not retracted. Since format version 3.
+    format_version: Literal[1, 2, 3] = 3  # Version 1 counts the record files' losses only at the end.
 
     def describe_progress(self) -> str:
         return (

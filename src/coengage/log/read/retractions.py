@@ -106,9 +106,12 @@ def may_retract_cut(
     )
 
 
-def exclude_retracted_segments(segments: Sequence[Segment], retractions: Sequence[Retraction]) -> list[Segment]:
-    """Omit the `segments` that one retraction covers wholly. That is an estimate, and must not filter events.
+def exclude_retracted_segments(
+    segments: Sequence[Segment], retractions: Sequence[Retraction], *, is_overlap_enough: bool = False
+) -> list[Segment]:
+    """Omit the `segments` that one retraction covers wholly, or with `is_overlap_enough` in part.
 
+    That is an estimate, and must not filter events.
     A descriptor has only its latest time, so the earliest time of several commits is taken from the previous segment.
     """
     remaining, previous_time_ms = [], 0
@@ -119,6 +122,9 @@ def exclude_retracted_segments(segments: Sequence[Segment], retractions: Sequenc
         for retraction in retractions:
             if retraction.is_undo:
                 is_retracted &= not retraction.events.select_segments([segment])
+            elif is_overlap_enough:
+                events = retraction.events
+                is_retracted |= bool(events.select_segments([segment])) and first_time_ms < events.end_time
             else:
                 is_retracted |= retraction.events.covers_segment(segment, first_time_ms)
         if not is_retracted:
@@ -127,12 +133,18 @@ def exclude_retracted_segments(segments: Sequence[Segment], retractions: Sequenc
     return remaining
 
 
-def remove_retracted(events: pa.Table, retractions: Sequence[Retraction]) -> pa.Table:
+def match_unretracted(events: pa.Table, retractions: Sequence[Retraction]) -> NDArray[np.bool_]:
+    is_kept = np.ones(len(events), np.bool_)
     if not retractions or events.num_rows == 0:
-        return events
-    offsets, is_kept = events["offset"].to_numpy(), np.ones(len(events), np.bool_)
+        return is_kept
+    offsets = events["offset"].to_numpy()
     first_offset, last_offset = offsets.min(), offsets.max()
     for retraction in retractions:
         if retraction.events.first_offset <= last_offset and retraction.events.last_offset >= first_offset:
             is_kept[retraction.events.match_events(events)] = retraction.is_undo
+    return is_kept
+
+
+def remove_retracted(events: pa.Table, retractions: Sequence[Retraction]) -> pa.Table:
+    is_kept = match_unretracted(events, retractions)
     return events if is_kept.all() else events.filter(is_kept)

@@ -1,7 +1,6 @@
 """Brings the stored aggregates up to a log cut, and decides which segments that reads. See docs/history.md."""
 
-import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from dataclasses import replace
 
 import structlog
@@ -26,7 +25,6 @@ from coengage.log.read.retractions import exclude_retracted_segments, may_retrac
 from coengage.publication.progress import BuildError
 
 _ROW_BYTES = 24  # Of a segment's `decoded_size`, without the IDs: a packed record, and a value or a block's header.
-_MAX_EXTRA_ROUNDS = 2  # The first may have only a boundary segment of a retraction.
 
 logger = structlog.get_logger(__name__)
 
@@ -92,6 +90,25 @@ def _check_segment(segment: Segment, row_count: int, row_checksum: int) -> None:
         )
 
 
+def _count_needed_rows(
+    cut: LogCut, unreadable_counts: Mapping[Segment, int], unreachable_segments: Set[Segment], has_events: bool
+) -> int:
+    """Return the unreadable rows that no retraction covers.
+
+    A descriptor doesn't say how many rows of a partly retracted segment remain. If such a segment is damaged, waiting
+    doesn't restore its rows, so they count as retracted, unless the graph would then be empty.
+    """
+    if not any(unreadable_counts.values()):
+        return 0
+    segments = exclude_retracted_segments(cut.event_segments, cut.retractions)
+    if has_events:
+        unretracted = unreachable_segments | set(
+            exclude_retracted_segments(cut.event_segments, cut.retractions, is_overlap_enough=True)
+        )
+        segments = [segment for segment in segments if segment in unretracted]
+    return sum(unreadable_counts.get(segment, 0) for segment in segments)
+
+
 def update_aggregates(
     executor: Executor,
     cut: LogCut,
@@ -129,6 +146,7 @@ def update_aggregates(
             if not has_event_changes:  # Servers apply deletions, so those can wait for the end of an outage.
                 raise
             read_counts.update(dict.fromkeys(segments, 0))
+            unreachable_segments.update(segments)
 
     def read_old_segments() -> None:
         end_offset = merger.aggregates.unread_offset
@@ -154,11 +172,11 @@ def update_aggregates(
                 return
 
     def read_unretracted_segments(segments: list[Segment]) -> None:
-        """If the rounds so far had no used event, merge older ones out of order. They stay marked as unread."""
-        if merger.aggregates.used_event_count:
-            return
-        rounds = _split_rounds(exclude_retracted_segments(segments, cut.retractions), event_budget)
-        for round_segments in itertools.islice(rounds, _MAX_EXTRA_ROUNDS):
+        """Merge older rounds out of order until an event is used, so that no graph is empty for lack of time.
+
+        Those rounds stay marked as unread.
+        """
+        for round_segments in _split_rounds(exclude_retracted_segments(segments, cut.retractions), event_budget):
             if round_segments and not merger.aggregates.used_event_count:
                 try:
                     merge_segments(round_segments, 0, merger.aggregates.unread_offset)
@@ -176,6 +194,7 @@ def update_aggregates(
     checksums, stored_offset = dict(merger.aggregates.segment_checksums), merger.aggregates.log_offset
     new_segments = [segment for segment in cut.event_segments if segment.last_offset > stored_offset]
     read_counts: dict[Segment, int] = {}
+    unreachable_segments: set[Segment] = set()  # An outage, and not damage, has left out their rows.
     has_event_changes = bool(new_segments) or cut.is_changed_by_retraction(published_offset)
     for segments in _split_rounds(new_segments, event_budget):
         merge_segments(segments, stored_offset, stored_offset)
@@ -184,8 +203,7 @@ def update_aggregates(
     read_old_segments()
     stored = merger.aggregates
     unreadable_counts = {segment: segment.row_count - row_count for segment, row_count in read_counts.items()}
-    needed = exclude_retracted_segments(cut.event_segments, cut.retractions) if any(unreadable_counts.values()) else ()
-    unreadable_count = sum(unreadable_counts.get(segment, 0) for segment in needed)
+    unreadable_count = _count_needed_rows(cut, unreadable_counts, unreachable_segments, stored.used_event_count > 0)
     # As in an outage of the archive, only new events justify a graph that may have lost most events to unreadable rows.
     used_count = stored.used_event_count
     is_halved = previous is None or previous.used_event_count > 2 * used_count
