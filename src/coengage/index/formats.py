@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from coengage.core import rows
 from coengage.graph.trends import TREND_HALF_LIVES_MS
 
-FORMAT_VERSION = 6  # Version 4 lacks the appendixes of histories, and 5 their CountLevels. Neither is converted.
+FORMAT_VERSION = 7  # migrations/serving_files.py converts the earlier ones.
 
 TABLE_NAMES = ("item_ids", "user_ids", "item_lists", "user_lists", "histories", "cluster_lists", "hot_lists")
 ITEM_IDS, USER_IDS, ITEM_LISTS, USER_LISTS, HISTORIES, CLUSTER_LISTS, HOT_LISTS = range(len(TABLE_NAMES))

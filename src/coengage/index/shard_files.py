@@ -11,7 +11,6 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.index.formats import (
     CLUSTER_LISTS,
-    FORMAT_VERSION,
     HISTORIES,
     ITEM_COUNTS_NAME,
     TABLE_NAMES,
@@ -21,7 +20,7 @@ from coengage.index.formats import (
 )
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.jit.memory import CACHE_LINE_SIZE, map_aligned_file
-from coengage.migrations.serving_files import convert_version_2, count_history_items
+from coengage.migrations.serving_files import convert_file, count_history_items
 
 
 class FilePart(NamedTuple):
@@ -34,11 +33,15 @@ class ShardFiles:
     def __init__(self, manifest: Manifest, shard: int, files_path: Path) -> None:
         """`files_path` is the directory of the files, or their image."""
         references = manifest.get_serving_files(shard)
-        self.files = list(map(_decode_file, references, map_files(references, files_path)))
+        self.files = list(map(decode_arrays, map_files(references, files_path)))
         common_files = [arrays for arrays in self.files if "cluster_shape" in arrays]
         if len(common_files) != 1:
             raise CorruptFileError(f"expected 1 file with the common arrays, got {len(common_files)}")
         self.common = common_files[0]
+        for file, arrays in sorted(
+            zip(references, self.files, strict=True), key=lambda pair: pair[1] is not self.common
+        ):
+            convert_file(file.name, arrays, self.common)
         self.cluster_count, self.branch_count = map(int, self.common["cluster_shape"])
         self.item_count = int(self.common["item_boundaries"][-1])
         self.history_limit = int(self.common.get("history_limit", [HISTORY_LIMIT])[0])
@@ -98,13 +101,3 @@ def map_files(files: Sequence[FileReference], files_path: Path) -> list[memoryvi
         return [map_file(files_path / file.name) for file in files]
     image, offsets = map_aligned_file(files_path, writable=False).data, compute_image_offsets(files)
     return [image[offset : offset + file.size] for file, offset in zip(files, offsets, strict=False)]
-
-
-def _decode_file(file: FileReference, content: memoryview) -> Arrays:
-    arrays = decode_arrays(content)
-    format_version = arrays["format_version"].tolist() if "format_version" in arrays else None
-    if format_version == [2]:
-        convert_version_2(arrays)
-    elif format_version not in ([4], [5], [FORMAT_VERSION]):
-        raise CorruptFileError(f"serving file {file.name} has {format_version=}, expected {FORMAT_VERSION}")
-    return arrays

@@ -1,17 +1,24 @@
-"""Converts the arrays of a serving file of format version 2, in memory, when it is loaded."""
+"""Converts the arrays of a serving file of an earlier format version, in memory, when it is loaded.
 
-from collections.abc import Sequence
+Release 0.4.0 wrote version 2, 0.5.0 version 4, and 0.5.1 version 6. Each conversion changes one file's arrays in place,
+and skips the tables that the file doesn't have.
+"""
+
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.array_file import Arrays
+from coengage.core.errors import CorruptFileError
 from coengage.core.rows import Rows, compute_offsets
 from coengage.index.encoders import encode_hot_lists
 from coengage.index.formats import FORMAT_VERSION, FUSED_POPULAR_LENGTH
 from coengage.index.histories import create_history_entries, encode_histories
 from coengage.index.lists import LIST_HEADER_SIZE, WIDE_INDEX_BITS, decode_list
+
+FileArrays = dict[str, NDArray[Any]]
 
 VERSION_2_HISTORY_LIMIT = 1000
 _ENTRY = np.dtype([("item", "<u4"), ("level", "u1")])
@@ -32,8 +39,7 @@ def _convert_histories(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> A
     return {**encode_histories(engaged), "items": entries["item"], "full_count": np.array([full_count])}
 
 
-def convert_version_2(arrays: dict[str, NDArray[Any]]) -> None:
-    arrays["format_version"] = np.array([FORMAT_VERSION])
+def _convert_version_2(arrays: FileArrays, common: Arrays) -> None:
     if "histories.data" in arrays:
         histories = _convert_histories(arrays["histories.offsets"], arrays["histories.data"])
         arrays |= {f"histories.{name}": array for name, array in histories.items()}
@@ -45,6 +51,23 @@ def convert_version_2(arrays: dict[str, NDArray[Any]]) -> None:
         hot_items, hot_rows = arrays.pop("hot_items"), Rows(arrays.pop("hot_offsets"), arrays.pop("hot_data"))
         order = np.argsort(hot_items)
         arrays |= encode_hot_lists(range(arrays["item_boundaries"][-1]), hot_items[order], hot_rows.take(order))
+
+
+# In order: the format versions to which a conversion applies, and the conversion.
+_CONVERSIONS: list[tuple[range, Callable[[FileArrays, Arrays], None]]] = [
+    (range(2, 3), _convert_version_2),
+]
+
+
+def convert_file(name: str, arrays: FileArrays, common: Arrays) -> None:
+    """`common` is the file with the common arrays, which must be converted first."""
+    format_version = arrays["format_version"].tolist() if "format_version" in arrays else None
+    if format_version not in ([2], [4], [5], [6], [FORMAT_VERSION]):
+        raise CorruptFileError(f"serving file {name} has {format_version=}, expected {FORMAT_VERSION}")
+    for versions, convert in _CONVERSIONS:
+        if arrays["format_version"][0] in versions:
+            convert(arrays, common)
+    arrays["format_version"] = np.array([FORMAT_VERSION])
 
 
 def count_history_items(files: Sequence[Arrays], item_count: int) -> NDArray[np.uint32]:
