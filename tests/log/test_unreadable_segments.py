@@ -1,15 +1,19 @@
 """A segment without an intact copy is reported, stops no other merge, and can be given up."""
 
+import asyncio
+
 import pytest
 
+from coengage.core.clock import SteadyClock
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.metadata.losses import read_losses
 from coengage.log.metadata.recovery import give_up_segments
 from coengage.log.read.intact_reader import IntactBlockReader
+from coengage.log.tail import tailer
 from tests.support.backups import back_up
 from tests.support.damaged_log import flip_bit, get_block_slots, run_fast_maintenance, wait_for_damaged_names
-from tests.support.event_log import ALL_SLOTS
+from tests.support.event_log import ALL_SLOTS, run_in_background
 from tests.support.waiting import wait_until_async
 
 
@@ -67,3 +71,24 @@ async def test_hides_are_given_up_only_if_they_are_damaged_and_every_node_answer
         await give_up_segments(log.etcd, log.files, log.addresses, [segment.name])
         await wait_for_damaged_names(log, [])
     assert await log.read_hides() == {"intact": True}
+
+
+@pytest.mark.parametrize(
+    ("is_published", "age_seconds", "is_flagged"), [(True, 120, False), (True, -120, True), (False, 120, True)]
+)
+async def test_server_starts_without_damaged_events(
+    log, shared_storage, monkeypatch, is_published, age_seconds, is_flagged
+):
+    async def apply_chunk(chunk):
+        chunks.append(chunk)
+
+    monkeypatch.setattr(tailer, "_ACTIVE_USER_MS", -1000 * age_seconds)
+    offset, chunks = await log.append_events(100), []
+    segment = await damage_last_segment(log, shared_storage, (0, 0, 0))
+    await log.append_events(50)
+    async with tailer.LogTailer(log.config, log.etcd, log.files, SteadyClock.start()) as log_tailer:
+        subscription = log_tailer.subscribe(ALL_SLOTS, offset if is_published else segment.first_offset - 1)
+        async with run_in_background(subscription.run(apply_chunk)):
+            await asyncio.wait_for(subscription.caught_up.wait(), 60)
+    assert sum(len(chunk.events) for chunk in chunks) == 50
+    assert chunks[-1].is_obsolete == is_flagged

@@ -22,3 +22,11 @@ backup, the export and the restarted server worked.
 **Independent check** by a model that did not write the fix. The script is wrong for this fix, because nothing may be given up
 without the operator. The cluster test is stricter: the script passes with one successful build, and the test also requires the report,
 the lost count, a backup, an export and a restarted server.
+
+## A server no longer waits
+
+A restarted server still answered 503 until the operator acted, even if the segment was only in its pool window. Its tail now omits the
+event blocks that every storage node reports as not intact. A merge gives the same answers, so the catalog must list the segment before and after.
+If the segment may hold an event after the version's cut, or of the last 60 s, the server counts as lagging: it passes reads to a current replica,
+or flags them. An event after the cut keeps the flag until the next version, also once a copy is back. Hides, deletions and retractions are never omitted.
+`test_server_starts_without_damaged_events` in tests/log/test_unreadable_segments.py has the three cases.

@@ -28,6 +28,7 @@ from coengage.log.read.retractions import Retraction, read_retractions, remove_r
 from coengage.log.relay.channel import TAIL_PATH, RangeContents, RelayChannel, TailRequest, TailResponse
 from coengage.log.tail.attributes import AttributeTail
 from coengage.log.tail.commit_times import PollHistory
+from coengage.log.tail.event_reader import TailEventReader
 from coengage.log.tail.poller import Poll, SharedPolls
 from coengage.log.tail.tombstone_cache import TombstoneCache
 from coengage.transport.cluster_clock import ClusterClock
@@ -36,6 +37,7 @@ from coengage.transport.files.client import FileClient
 MAX_CHUNK_ROWS = 250_000
 _GROUP_MEMORY_SHARE = 1 / 512  # Fetching, decoding and applying a group of segments takes several times its size.
 _POLL_TIMEOUT = 10.0
+_ACTIVE_USER_MS = 60_000  # A user is a source for at least this long after an event.
 _PRIORITY_LAG = 3.0  # A replay makes bulk reads until its lag first falls below this.
 
 logger = structlog.get_logger(__name__)
@@ -50,7 +52,7 @@ class LogChunk(NamedTuple):
     read_at: float | None = None  # If set, the log is applied up to this `read_clock` time once this chunk is.
     offset: int = 0  # If set, the log is then applied up to it. Otherwise later chunks may have lower offsets.
     attributes: pa.Table = ATTRIBUTE_SCHEMA.empty_table()  # Of all items. Only each key's rows are in offset order.
-    is_obsolete: bool = False  # With `read_at`: records that the subscription needed have left the log.
+    is_obsolete: bool = False  # With `read_at`: records that the subscription needed have left the log, or are damaged.
     has_older_attributes: bool = False  # `attributes` precede those of all earlier chunks, and don't replace them.
 
 
@@ -86,9 +88,12 @@ class LogTailer:
         """Subscribe to the events above `log_offset` or within the pool window."""
         storage_nodes = self._config.cluster.storage_nodes
         group_bytes = _GROUP_MEMORY_SHARE * read_memory().total_bytes
-        event_reader = SegmentReader(self._files, storage_nodes, slots, self._prefetched, max_group_bytes=group_bytes)
+        event_reader = TailEventReader(self._etcd, self._files, storage_nodes, slots, self._prefetched, group_bytes)
+        deletion_reader = SegmentReader(
+            self._files, storage_nodes, slots, self._prefetched, max_group_bytes=group_bytes
+        )
         record_reader = SegmentReader(self._files, storage_nodes, range(SLOT_COUNT), max_group_bytes=group_bytes)
-        tombstones = self._tombstone_caches.setdefault(slots, TombstoneCache(self._etcd, event_reader))
+        tombstones = self._tombstone_caches.setdefault(slots, TombstoneCache(self._etcd, deletion_reader))
         wait_for_segments = functools.partial(self._wait_for_segments, slots)
         return Subscription(
             wait_for_segments,
@@ -121,7 +126,7 @@ class Subscription:
     def __init__(
         self,
         wait_for_segments: Callable[[int], Awaitable[Poll]],
-        event_reader: SegmentReader,
+        event_reader: TailEventReader,
         record_reader: SegmentReader,
         tombstones: TombstoneCache,
         log_offset: int,
@@ -159,7 +164,8 @@ class Subscription:
                 await self._apply_attributes(poll.catalog, apply)
                 await self._load_retractions(poll.catalog)
                 await self._apply_events(poll.catalog, apply)
-                await apply(LogChunk(read_at=poll.started_at, offset=self._event_offset, is_obsolete=self._is_obsolete))
+                is_obsolete = self._is_obsolete or self._lacks_needed_events()
+                await apply(LogChunk(read_at=poll.started_at, offset=self._event_offset, is_obsolete=is_obsolete))
             except UnavailableError as error:
                 logger.warning("cannot read the log", offset=self._event_offset, error=str(error))
             else:
@@ -167,6 +173,11 @@ class Subscription:
                 if replay_count == self._replay_count:
                     self.caught_up.set()
                     self._has_priority |= read_clock() - poll.started_at < _PRIORITY_LAG
+
+    def _lacks_needed_events(self) -> bool:
+        """Return whether a damaged block may have had an event after the version's cut, or one of an active user."""
+        active_since_ms = self._history.local_clock.get_time_ms() - _ACTIVE_USER_MS
+        return bool(Window(self._log_offset, active_since_ms).select_segments(self._event_reader.damaged_segments))
 
     async def _wait_for_poll(self) -> Poll:
         """Live events can be archived after the pool window, and only the whole catalog shows that."""
