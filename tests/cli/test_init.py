@@ -25,6 +25,15 @@ ROLE_ARGUMENTS = ["--storage", ",".join([HOST] * 3), "--servers", f"{HOST},{HOST
 ROLE_ARGUMENTS += ["--controllers", HOST, "--workers", HOST]
 
 
+@pytest.mark.parametrize(
+    ("hosts", "is_refused"), [("a,a,b", True), ("a,a,a", True), ("a,b,a,c,a", True), ("a,a,b,b,c", False), ("a", False)]
+)
+def test_storage_majority_on_one_of_several_hosts_is_refused(tmp_path, hosts, is_refused):
+    roles = ["--storage", hosts, "--servers", "s,t", "--controllers", "a", "--workers", "a"]
+    result = run_cli("init", "--output-directory", tmp_path / "cluster", *roles)
+    assert (result.returncode != 0) == ("losing that machine" in result.stderr) == is_refused
+
+
 def test_second_run_adds_nodes_with_the_same_secrets(tmp_path):
     assert run_cli("init", "--output-directory", tmp_path, *ROLE_ARGUMENTS).returncode == 0
     contents = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}

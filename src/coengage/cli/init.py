@@ -15,7 +15,7 @@ import click
 from coengage.cli.current_settings import get_certificate_names, get_role, read_current_settings, read_node_configs
 from coengage.cli.node_files import SHARED_CONFIG_NAME, override_config, remove_unused_settings, write_config
 from coengage.config import Config, parse_config, read_config_values
-from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope
+from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope, compute_majority
 from coengage.core.errors import InvalidInputError
 from coengage.transport.credentials import (
     CertifiedKey,
@@ -148,6 +148,14 @@ def _create_shared_config(base: Config, hosts_by_role: dict[str, list[str]]) -> 
         raise InvalidInputError(f"a new cluster needs hosts for every role, got none for {', '.join(missing_roles)}")
     if (server_count := len(hosts_by_role["server"])) < base.serving.shards:
         raise InvalidInputError(f"serving.shards={base.serving.shards} needs as many servers, got {server_count}")
+    storage_hosts = hosts_by_role["storage"]
+    host, node_count = collections.Counter(storage_hosts).most_common(1)[0]
+    has_other_hosts = set(itertools.chain(*hosts_by_role.values())) != {host}
+    if has_other_hosts and node_count > 1 and node_count >= compute_majority(len(storage_hosts)):
+        raise InvalidInputError(
+            f"--storage puts {node_count} of {len(storage_hosts)} storage nodes on {host}, so losing that machine "
+            "could lose acknowledged events: name other hosts, or one host once"
+        )
     if "data_directory" not in base.node.model_fields_set:
         base = override_config(base, node={"data_directory": "/var/lib/coengage"})
     storage_configs = _plan_nodes(base, {"storage": hosts_by_role["storage"]}, [])
