@@ -52,3 +52,17 @@ def test_sighup_replaces_keys_and_certificate_unless_they_are_invalid(tmp_path):
         assert get_status(connection, "old") == 401
         with HttpSocket(port, new_context) as new_connection:
             assert get_status(new_connection, "new") == NO_VERSION_STATUS
+
+
+def test_sighup_names_the_edits_that_need_a_restart(tmp_path):
+    with LocalCluster(
+        tmp_path, {"ranking": {"tune": False}}, shards=1, replicas=1, storage_nodes=1, workers=1
+    ) as cluster:
+        (source_path,) = tmp_path.glob("*.toml")
+        source_path.write_text(tomli_w.dumps({"scenarios": {"feed": {"count": 5}}}))
+        cluster.signal_node("server-0", signal.SIGHUP)
+        log_path = cluster.data_directory / "logs" / "server-0.log"
+        wait_until(lambda: "only after a restart" in log_path.read_text(), "the report")
+        (line,) = (line for line in log_path.read_text().splitlines() if "only after a restart" in line)
+        assert "ranking.tune, scenarios.feed" in line
+        assert "node." not in line

@@ -19,6 +19,7 @@ from coengage.config.source import (
     read_config_source,
     regenerate_config,
 )
+from coengage.config.usage import list_changed_settings
 from coengage.core.errors import InvalidInputError
 from coengage.core.process_locks import acquire_directory_lock
 from coengage.etcd.membership import Registration
@@ -26,6 +27,8 @@ from coengage.roles.server.http.tls import read_public_certificate
 from coengage.roles.server.processes.process_pool import ProcessPool
 
 WRITE_FAILURE_VARIABLE = "COENGAGE_WRITE_FAILURE_DESCRIPTOR"  # An eventfd of `up`: nonzero if the last update failed.
+# `up` sets these itself, so they differ from the file of `up --config`.
+_GENERATED_PREFIXES = ("node.", "cluster.", "security.", "serving.shards", "serving.processes")
 
 _logger = structlog.get_logger(__name__)
 
@@ -75,6 +78,21 @@ def _load_security(config_path: Path, config: Config) -> SecurityConfig:
     return _merge_security(load_config(config_path, os.environ).security, config.security)
 
 
+def list_unapplied_settings(config_path: Path, config: Config) -> list[str]:
+    """Return the names of the settings that the files change from the running `config`, and that need a restart."""
+    running_values = list_changed_settings(config)
+
+    def list_differences(edited: Config) -> set[str]:
+        values = list_changed_settings(edited)
+        return {name for name in values | running_values if values.get(name) != running_values.get(name)}
+
+    names = list_differences(load_config(config_path, os.environ))
+    if source := read_config_source():
+        source_config = load_config(Path(source.path), source.variables)
+        names |= {name for name in list_differences(source_config) if not name.startswith(_GENERATED_PREFIXES)}
+    return sorted(names - {f"security.{name}" for name in RELOADED_FIELDS})
+
+
 async def reload_on_signal(
     config_path: Path, config: Config, pool: ProcessPool, registration: Registration
 ) -> NoReturn:
@@ -94,5 +112,8 @@ async def reload_on_signal(
                 _logger.error("cannot reload the API keys and certificate", cause=str(error))
             else:
                 _logger.info("reloaded the API keys and certificate")
+            with contextlib.suppress(InvalidInputError, OSError):  # An invalid file is logged above.
+                if names := await asyncio.to_thread(list_unapplied_settings, config_path, config):
+                    _logger.error("these changed settings apply only after a restart", settings=", ".join(names))
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, blocked_signals)
