@@ -23,8 +23,11 @@ def write_fake_etcd(directory, version, name="etcd"):
 
 @pytest.mark.parametrize(
     ("version", "is_supported"),
-    [(version, True) for version in ("3.4.16", "3.4.19", "3.4.42", "3.5.28", "3.6.9", "3.7.0", "4.0.0")]
-    + [(version, False) for version in ("3.3.25", "3.4.20", "3.4.41", "3.5.0", "3.5.27", "3.6.8", "unknown")],
+    [(version, True) for version in ("3.4.16", "3.4.19", "3.4.42", "3.5.28", "3.6.9")]
+    + [
+        (version, False)
+        for version in ("3.3.25", "3.4.20", "3.4.41", "3.5.0", "3.5.27", "3.6.8", "3.7.0", "4.0.0", "unknown")
+    ],
 )
 def test_etcd_on_path_is_used_only_if_supported(tmp_path, monkeypatch, version, is_supported):
     system_path, installed_path = write_fake_etcd(tmp_path, version), Path("installed")
@@ -45,7 +48,9 @@ def test_downloads_have_the_same_version_rule(monkeypatch):
     spec = rattler.VersionSpec(etcd_binary._SUPPORTED_VERSIONS)
     monkeypatch.setattr(etcd_binary, "_read_version", lambda version: version)
     for version in itertools.product([3], range(3, 9), range(50)):
-        assert spec.matches(rattler.Version(".".join(map(str, version)))) == etcd_binary._is_supported(version)
+        assert spec.matches(rattler.Version(".".join(map(str, version)))) == etcd_binary._is_supported(
+            version, version[:2]
+        )
 
 
 @pytest.fixture
@@ -102,12 +107,29 @@ def test_damaged_release_archive_is_not_cached(monkeypatch, cache_directory, rel
 
 
 async def test_existing_cluster_keeps_its_minor_version(tmp_path, monkeypatch, cache_directory):
+    (directory := tmp_path / "new/etcd").mkdir(parents=True)
+    (directory / "version.json").write_text('{"minor_version": [3, 7]}')
     write_fake_etcd(tmp_path / "bin", "3.7.3")
     assert await select_version(Config(), tmp_path / "new") == (3, 7, 3)
     write_fake_etcd(tmp_path / "bin", "3.9.0")
     assert await select_version(Config(), tmp_path / "new") == (3, 7, 3)
     monkeypatch.setattr(process_membership, "identity", ClusterIdentity(origin="7"))
     assert await select_version(Config(), tmp_path / "upgraded") == (3, 4, 16)
+
+
+async def test_etcd_path_may_only_upgrade_by_one_minor_version(tmp_path, monkeypatch):
+    async def start_with(version):
+        config = parse_config({"node": {"etcd_path": write_fake_etcd(tmp_path / "bin", version)}})
+        return await select_version(config, tmp_path)
+
+    monkeypatch.setattr(etcd_binary, "list_log_files", lambda _: ["0.wal"])
+    (tmp_path / "etcd").mkdir()
+    assert await start_with("3.4.16") == (3, 4, 16)
+    with pytest.raises(InvalidInputError, match=r"is etcd 3\.6, but etcd 3\.4 wrote"):
+        await start_with("3.6.9")
+    assert await start_with("3.5.30") == (3, 5, 30)
+    with pytest.raises(InvalidInputError, match=r"is etcd 3\.4, but etcd 3\.5 wrote"):
+        await start_with("3.4.16")
 
 
 async def test_empty_node_takes_the_version_of_the_running_cluster(tmp_path, etcd, etcd_config, cache_directory):

@@ -38,6 +38,9 @@ Version: TypeAlias = tuple[int, ...]  # Empty if unknown.
 # (https://github.com/etcd-io/etcd/issues/20418). Each range is from its first version to its second, exclusive.
 _UNSUPPORTED_RANGES = [((), (3, 4, 0)), ((3, 4, 20), (3, 4, 42)), ((3, 5, 0), (3, 5, 28)), ((3, 6, 0), (3, 6, 9))]
 _SUPPORTED_VERSIONS = ">=3.4,<3.4.20|>=3.4.42,<3.5|>=3.5.28,<3.6|>=3.6.9"
+# From this version on, `keys_only` reads omit the lease and bypass the database, which hides damage from our checks.
+# Only a cluster that already runs such a version may continue to, because etcd can't open its data with an older one.
+_FIRST_UNCHECKED_VERSION = (3, 7)
 _TESTED_VERSION = (3, 4, 16)
 # conda-forge has no Arm build of _TESTED_VERSION.
 _ARM_RELEASE_URL = "https://github.com/etcd-io/etcd/releases/download/v{version}/etcd-v{version}-linux-arm64.tar.gz"
@@ -68,18 +71,30 @@ async def select_member_etcd(config: Config) -> Path:
         system_version = await asyncio.to_thread(_read_version, shutil.which("etcd"))
         minor_version = system_version[:2] if (3, 5, 3) <= system_version < (3, 7) else (3, 4)
     executable = await asyncio.to_thread(find_etcd, config, minor_version)
-    if (minor_version := (await asyncio.to_thread(_read_version, executable))[:2]) != stored_version:
+    minor_version = (await asyncio.to_thread(_read_version, executable))[:2]
+    if stored_version and list_log_files(path.parent):
+        _check_upgrade(executable, stored_version, minor_version)
+    if minor_version != stored_version:
         with contextlib.suppress(OSError):
             await asyncio.to_thread(write_atomically, path, [msgspec.json.encode(_VersionFile(minor_version))])
     return executable
 
 
+def _check_upgrade(executable: Path, stored_version: Version, minor_version: Version) -> None:
+    major, minor = stored_version
+    if minor_version not in (stored_version, (major, minor + 1)):
+        raise InvalidInputError(
+            f"node.etcd_path={executable} is etcd {'.'.join(map(str, minor_version))}, but etcd {major}.{minor} wrote "
+            "this node's data. etcd can't downgrade or skip a minor version: set that version or the next, or unset it"
+        )
+
+
 def find_etcd(config: Config, minor_version: Version = ()) -> Path:
     """Return `node.etcd_path`, else a supported etcd of any given `minor_version`, from PATH or a download."""
     if configured_path := config.node.etcd_path:
-        if not _is_supported(configured_path):
+        if not (_is_supported(configured_path) or _is_supported(configured_path, minor_version)):
             raise InvalidInputError(
-                f"node.etcd_path={configured_path} is not an etcd executable of version {_SUPPORTED_VERSIONS}"
+                f"node.etcd_path={configured_path} is not an etcd executable of version {_SUPPORTED_VERSIONS},<3.7"
             )
         return configured_path
     if (system_path := shutil.which("etcd")) and _is_supported(system_path, minor_version):
@@ -145,7 +160,8 @@ def _read_version(executable: Path | str | None) -> Version:
 
 def _is_supported(executable: Path | str, minor_version: Version = ()) -> bool:
     version = _read_version(executable)
-    return minor_version in ((), version[:2]) and not any(start <= version < end for start, end in _UNSUPPORTED_RANGES)
+    is_expected = version[:2] == minor_version if minor_version else version < _FIRST_UNCHECKED_VERSION
+    return is_expected and not any(start <= version < end for start, end in _UNSUPPORTED_RANGES)
 
 
 def install_program(name: str, package_spec: str, cached_name: str | None = None) -> Path:
