@@ -14,6 +14,7 @@ from tests.support.cluster import LocalCluster, run_cli
 PAGE = (Path(__file__).parents[2] / "docs" / "surfaces.md").read_text()
 SCRIPT, CONFIG_TEXT = (PAGE.split(f"```{language}")[1].split("```")[0] for language in ("python", "toml"))
 CONFIG = tomllib.loads(CONFIG_TEXT)
+CONFIG["scenarios"]["outdoor"] = {"exclude_filter": {"category": ["cooking"]}}
 ITEMS = {
     item_id: {
         "item_id": item_id,
@@ -91,6 +92,16 @@ def test_every_server_and_interface_applies_the_same_options(cluster):
             assert client.explain("ana", **options)["items"] == expected
             with pytest.raises(InvalidInputError, match="scenario must be among"):
                 client.recommend("ana", scenario="unknown")
+
+
+def test_exclude_filter_adds_to_that_of_the_scenario_on_every_server(cluster):
+    for endpoint in cluster.endpoints:
+        with Client(endpoint) as client:
+            for excluded, expected in [("camping", "hiking"), ("hiking", "camping")] * 2:  # Kernels match repetitions.
+                target = f"/v1/recommendations?user_id=ana&scenario=outdoor&exclude_filter=category:{excluded}"
+                result = client.recommend("ana", scenario="outdoor", exclude_filter={"category": excluded})
+                assert json.loads(client.send_request("GET", target))["items"] == result.items
+                assert set(get_values(result, "category")) == {expected}
 
 
 def test_metrics_count_the_responses_and_sources_of_a_scenario(cluster, monkeypatch):

@@ -14,6 +14,7 @@ from coengage.events.item_decoding import decode_items
 from coengage.events.item_validation import create_attribute_rows
 from coengage.log.backup import restoration
 from coengage.log.maintenance import compaction_plan
+from coengage.log.metadata.attribute_names import mark_names_idle, read_names, release_idle_names
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.read import reader as reader_module
 from coengage.log.read.cut import read_newest_offset
@@ -137,6 +138,37 @@ async def test_concurrent_writers_share_the_limit_of_names(log):
         results = await asyncio.gather(*writes, return_exceptions=True)
     assert set(map(type, results)) == {int, InvalidInputError}
     assert len(await Replica(log).read_values()) == 20
+
+
+def create_wide_item(prefix, name_count=MAX_ATTRIBUTE_COUNT, value=1):
+    return [{"item_id": 1} | {f"{prefix}{index}": value for index in range(name_count)}]
+
+
+async def test_failed_upsert_and_removal_use_no_name(log, monkeypatch):
+    async def fail_upload(*_):
+        raise UnavailableError("injected failure")
+
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(QuorumUploader, "upload_file", fail_upload)
+        await upsert_items(log.writer, create_wide_item("failed"))
+    await upsert_items(log.writer, create_wide_item("removed", value=None))
+    await upsert_items(log.writer, create_wide_item("saved"))
+
+
+async def test_batch_with_too_many_names_fails_no_other_batch_of_its_commit(log):
+    writes = [upsert_items(log.writer, create_wide_item(*arguments)) for arguments in (("a", 20), ("b", 20), ("c", 12))]
+    assert list(map(type, await asyncio.gather(*writes, return_exceptions=True))) == [int, InvalidInputError, int]
+
+
+async def test_build_releases_only_names_without_values_at_its_cut_and_since(log):
+    await upsert_items(log.writer, [{"item_id": 1, "kept": 1, "removed": 1, "returning": 1}])
+    await mark_names_idle(log.etcd, "build")
+    await upsert_items(log.writer, [{"item_id": 1, "removed": None, "returning": 2, "new": 1}])
+    await release_idle_names(log.etcd, "earlier-build", [])
+    await release_idle_names(log.etcd, "build", ["kept"])
+    assert (await read_names(log.etcd)).value.names == {"kept", "returning", "new"}
+    await upsert_items(log.writer, [{"item_id": 1, "removed": 1}])  # This writer has cached the earlier names.
+    assert "removed" in (await read_names(log.etcd)).value.names
 
 
 async def test_stalled_upsert_does_not_replace_a_later_one(log):

@@ -4,7 +4,6 @@ import asyncio
 from pathlib import Path
 
 import msgspec
-import pyarrow as pa
 import pytest
 
 from coengage.cli.node_files import override_config
@@ -13,12 +12,13 @@ from coengage.log.archive.location import Location
 from coengage.log.backup import manifest as manifests
 from coengage.log.backup.creation import back_up_log
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
-from coengage.log.metadata.attribute_names import count_names, register_names
+from coengage.log.metadata.attribute_names import NAMES_KEY, read_names
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.metadata.restore_state import RESTORE_KEY
 from coengage.log.read.cut import open_cut
 from coengage.log.write.quorum import QuorumUploader
 from tests.log.test_restore import get_expected_events, manifest, read_events, stop_after  # noqa: F401
+from tests.support.attribute_reference import create_attributes
 from tests.support.backups import back_up, check_backup, empty_log, restore
 from tests.support.event_log import read_cut
 
@@ -61,18 +61,19 @@ async def test_force_replaces_the_hash_key_and_the_attribute_names(log, tmp_path
     await log.writer.append_deletions(["other-user"])
     await back_up(log, tmp_path / "other")
     await empty_log(log)
-    await register_names(log.etcd, ["Category"])
+    await log.etcd.put(NAMES_KEY, b'{"names":["Category"],"format_version":1}')
+    assert (await read_names(log.etcd)).value.names == {"Category"}
     await restore_partly(log, tmp_path / "other", 2)
     await restore(log, tmp_path, force=True)
     assert await read_events(log) == get_expected_events(log)
-    assert await count_names(log.etcd) == 0
+    assert not (await read_names(log.etcd)).value.names
 
 
 async def test_refused_upsert_registers_no_attribute_name(log, tmp_path, files):
     await restore_partly(log, tmp_path, 1)
     with pytest.raises(UnavailableError, match="a restore is incomplete"):
-        await log.writer.append_attributes(pa.table({"attribute": ["Category"]}))
-    assert await count_names(log.etcd) == 0
+        await log.writer.append_attributes(create_attributes({"tent": {"Category": ["camping"]}}))
+    assert not (await read_names(log.etcd)).value.names
 
 
 async def test_garbage_collection_between_upload_and_commit_rejects_no_part(log, tmp_path, files, monkeypatch):
@@ -139,7 +140,7 @@ async def test_backup_of_release_0_5_0_restores(log):
     await log.append_events(1, user_id="deleted", timestamp=1)  # A late retry.
     assert await read_events(log) == [("kept", "a", "click", 1_700_000_000_000)]
     assert await log.read_hides() == {"b": True}
-    assert await count_names(log.etcd) == 1
+    assert len((await read_names(log.etcd)).value.names) == 1
 
 
 async def test_forced_restore_does_not_report_its_deletions_as_erased(log, tmp_path, files):

@@ -90,8 +90,19 @@ def test_scenario_weighs_sources_and_supplies_the_options_that_a_request_omits(d
     scenarios = {"b": {"count": 2, "exclude_filter": {"type": ["ad"]}, "source_weights": {"fallback": 500}}}
     assert deployment.get_items("reader", **create_fields(scenarios, count=2)) == ["item-0", "item-1"]
     assert deployment.get_items("reader", **create_fields(scenarios, scenario="b")) == ["popular-1", "popular-2"]
-    fields = create_fields(scenarios, scenario="b", count=1, exclude_filter={})
-    assert deployment.get_items("reader", **fields) == ["popular-0"]
+    assert deployment.get_items("reader", **create_fields(scenarios, scenario="b", count=1)) == ["popular-1"]
+
+
+@pytest.mark.parametrize("own_values", [[], ["used"], ["used", *range(255)]])
+def test_exclude_filter_adds_to_the_exclusions_of_the_scenario(deploy, own_values):
+    deployment = deploy()
+    deployment.set_attributes({"item-0": {"type": ["ad"]}, "item-1": {"type": ["used"]}})
+    deployment.set_attributes({f"popular-{number}": {"type": [number]} for number in range(510)})
+    scenarios = {"feed": {"count": 1, "exclude_filter": {"type": ["ad", *range(255, 510)]}}}
+    fields = create_fields(scenarios, scenario="feed", exclude_filter={"type": own_values})
+    expected = ["item-2" if own_values else "item-1"]
+    assert deployment.get_items("reader", **fields) == expected
+    assert deployment.engine.find_similar_items(b"seed", **fields).ids == expected
 
 
 @pytest.mark.parametrize(

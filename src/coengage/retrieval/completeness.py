@@ -37,7 +37,7 @@ class CompletenessCheck:
         self._live, self._conditions = live, create_conditions(live.attributes)
 
     def lacks_records(self, request: Request) -> bool:
-        lists = request.filter, request.exclude_filter, request.max_per_value
+        lists = request.list_terms()
         included, excluded, limits = (
             Bytes(UInt8, encode_ids(Rows.from_buffers(terms))[:-COPY_SIZE] if terms else b"") for terms in lists
         )

@@ -135,7 +135,9 @@ def parse_scenarios(configs: Mapping[str, ScenarioConfig]) -> Scenarios:
     for name, config in configs.items():
         weights = {f"{source}_weight": weight for source, weight in config.source_weights.items()}
         try:
-            scenarios[name] = parse_options(config.model_extra or {}, {}) | weights | {"scenario": hash_scenario(name)}
+            fields = parse_options(config.model_extra or {}, {})
         except InvalidInputError as error:
             raise InvalidInputError(f"invalid configuration at scenarios.{name}: {error}") from error
+        fields["scenario_exclude_filter"] = fields.pop("exclude_filter", ())
+        scenarios[name] = fields | weights | {"scenario": hash_scenario(name)}
     return scenarios

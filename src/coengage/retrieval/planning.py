@@ -67,7 +67,7 @@ def _split_terms(data: Bytes, count: int) -> tuple[Bytes, Bytes]:
     for _ in range(count):
         term_size = get_encoded_size(data[size:])
         size += term_size
-        if count > MAX_TERM_COUNT or term_size > ID_HEADER_SIZE + MAX_TERM_BYTES or size + COPY_SIZE > len(data):
+        if count > 2 * MAX_TERM_COUNT or term_size > ID_HEADER_SIZE + MAX_TERM_BYTES or size + COPY_SIZE > len(data):
             raise ValueError("a list of terms is malformed")
     return data[:size], data[size:]
 
@@ -98,8 +98,8 @@ def open_batch(context: Context, batch: Batch, message: Bytes) -> int:
         request.listed_seed_count = seed_count
         data, user_ids, listed_keys = data[size:], user_ids[user_id_size:], listed_keys[listed_count:]
         request.filter, data = _split_terms(data, lengths[2])
-        request.exclude_filter, data = _split_terms(data, lengths[3])
-        request.max_per_value, data = _split_terms(data, lengths[4])
+        request.exclude_filter, data = _split_terms(data, lengths[3] + lengths[4])  # With the scenario's.
+        request.max_per_value, data = _split_terms(data, lengths[5])
         if not context.graph.item_ids.is_replicated:
             _plan_item_lookups(context, request)
     user_ids = context.user_ids

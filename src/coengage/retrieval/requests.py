@@ -48,12 +48,17 @@ class Request(NamedTuple):
     # Terms "name:value" and "name:limit", which options.py validates.
     filter: Sequence[bytes] = ()
     exclude_filter: Sequence[bytes] = ()
+    scenario_exclude_filter: Sequence[bytes] = ()  # It applies in addition to `exclude_filter`.
     max_per_value: Sequence[bytes] = ()
     # Of the scenario: the hash of its name, and the factors of the sources' weights.
     scenario: int = 0
     u2i2i_weight: float = 1.0
     u2u2i_weight: float = 1.0
     fallback_weight: float = 1.0
+
+    def list_terms(self) -> tuple[Sequence[bytes], Sequence[bytes], Sequence[bytes]]:
+        """Return the included values, the excluded values and the limits."""
+        return self.filter, (*self.exclude_filter, *self.scenario_exclude_filter), self.max_per_value
 
     def validate(self) -> None:
         check_range("byte length of user_id", len(self.user_id), 0, MAX_ID_BYTES)

@@ -40,6 +40,7 @@ class PackedIds(Struct):
     exclude_items: Bytes
     filter: Bytes
     exclude_filter: Bytes
+    scenario_exclude_filter: Bytes
     max_per_value: Bytes
     user_id_length: UInt16
 
@@ -118,7 +119,7 @@ def route_requests(router: Router, records: Bytes, record_size: int, start: int)
         lists, total_size, router.shards[row] = as_spans(record[OPTIONS_SIZE:]), size, shard
         for index in range(LIST_COUNT):
             total_size += len(lists[index].data)
-        for terms in (ids.filter, ids.exclude_filter, ids.max_per_value):
+        for terms in (ids.filter, ids.exclude_filter, ids.scenario_exclude_filter, ids.max_per_value):
             router.has_unknown_name |= len(terms) != 0 and has_unknown_name(router.conditions, terms)
         target = append_query(outbox, shard, RANK_REQUESTS, 0, total_size)
         router.own_count += shard == router.own_shard

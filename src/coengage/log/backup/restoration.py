@@ -18,6 +18,7 @@ from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
+from coengage.events.attributes import list_used_names
 from coengage.log.archive.bundle import get_directory
 from coengage.log.archive.location import Location
 from coengage.log.archive.state import read_archive_state
@@ -29,7 +30,7 @@ from coengage.log.format.segment import MERGED_DIRECTORY, Segment, encode_merged
 from coengage.log.format.tombstones import Tombstones
 from coengage.log.maintenance.erasure import ErasureState, encode_erasure_state
 from coengage.log.maintenance.erasure_monitor import encode_erased_offset
-from coengage.log.metadata.attribute_names import NAMES_KEY, register_names
+from coengage.log.metadata.attribute_names import NAMES_KEY, read_names
 from coengage.log.metadata.catalog import (
     BUNDLES_PREFIX,
     COMMIT_COUNTER_KEY,
@@ -227,8 +228,8 @@ class _Restorer:
             return replace_column(events, "backfill", pa.repeat(True, len(events)))
 
         def convert_attributes(rows: pa.Table) -> pa.Table:
-            attribute_names.update(rows["attribute"].unique().to_pylist())
-            return set_offset(keep_last_rows(RecordType.ATTRIBUTE, rows))
+            attribute_names.update(list_used_names(last_rows := keep_last_rows(RecordType.ATTRIBUTE, rows)))
+            return set_offset(last_rows)
 
         attribute_names: set[str] = set()
         contents = await asyncio.to_thread(self._reader.read_files, part.files)
@@ -250,13 +251,14 @@ class _Restorer:
             segment, blocks = await asyncio.to_thread(
                 rewrite_segments, contents, convert_attributes, name, (offset, offset)
             )
-            await register_names(self._etcd, attribute_names, is_unchanged)
         elif rows := self._records[part.record_type]:
             segment, blocks = encode_merged_segment(name, part.record_type, set_offset(rows))
         else:
             await self._etcd.txn([is_unchanged], [Put(RESTORE_KEY, msgspec.json.encode(state))], idempotent=True)
             return
         operations = [Put(RESTORE_KEY, msgspec.json.encode(state))]
+        if attribute_names:  # With those that the source had released, they may exceed the limit until a build.
+            operations.append((await read_names(self._etcd)).value.add_names(attribute_names).encode_put())
         if part.record_type == RecordType.DELETION:  # No ID or event of these users is restored.
             operations.append(encode_erasure_state(ErasureState(purged_offset=offset)))
             if not state.has_discarded_restore:

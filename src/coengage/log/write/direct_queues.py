@@ -21,6 +21,7 @@ from coengage.log.write.conflict_check import (
     hash_keys,
     hash_row_keys,
 )
+from coengage.log.write.name_check import NameCheck
 from coengage.log.write.origin import SettledWritesError
 from coengage.log.write.write_ids import WriteIdCheck
 
@@ -125,3 +126,8 @@ class AttributeQueue(_KeyValueQueue):
 
     def __init__(self, committer: Committer, markers: MarkerStore, max_batch_age: float) -> None:
         super().__init__(committer, markers, max_batch_age, _ATTRIBUTE_COMMIT_INTERVAL)
+        self._name_check = NameCheck(markers.etcd)
+
+    async def _commit_batches(self, batches: Sequence[Batch], checks: Sequence[CommitCheck]) -> int:
+        await self._name_check.start_commit([batch.rows for batch in batches])
+        return await super()._commit_batches(batches, [*checks, self._name_check])

@@ -14,7 +14,6 @@ from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient, Put
 from coengage.events.schema import concatenate_events
 from coengage.log.format.records import RecordType, add_slots
-from coengage.log.metadata.attribute_names import register_names
 from coengage.log.metadata.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.read.cut import read_newest_offset
 from coengage.log.read.reader import SegmentReader
@@ -67,7 +66,6 @@ class LogWriter:
         self._backfill_queue = _DirectEventQueue(config, create_committer(), self._deletion_markers, is_live=False)
         self._write_id_queue = _DirectEventQueue(config, create_committer(), self._deletion_markers, is_live=True)
         self._attribute_queue = AttributeQueue(create_committer(), markers[RecordType.ATTRIBUTE], MAX_BATCH_AGE)
-        self._attribute_names: set[str] = set()  # Those that this writer has registered.
         self._hide_queue = HideQueue(create_committer(), markers[RecordType.HIDE], MAX_BATCH_AGE)
         self._deletion_queue = DeletionQueue(
             create_committer(), markers[RecordType.DELETION], MAX_BATCH_AGE, UserScan(config, etcd, files)
@@ -105,9 +103,6 @@ class LogWriter:
     async def append_attributes(self, rows: pa.Table, *, origin: WriteOrigin | None = None) -> int:
         """Save `rows` (ATTRIBUTE_SCHEMA) and return their offset."""
         self._backpressure.check_segment_count()
-        if new_names := set(rows["attribute"].unique().to_pylist()) - self._attribute_names:
-            await register_names(self._etcd, new_names)
-            self._attribute_names |= new_names
         return await self._append_rows(self._attribute_queue, rows, origin)
 
     async def append_hides(

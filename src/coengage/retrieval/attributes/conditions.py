@@ -24,7 +24,7 @@ from coengage.retrieval.attributes.store import (
 from coengage.retrieval.requests import MAX_COUNT, MAX_TERM_BYTES, MAX_TERM_COUNT
 
 _COLON, _DIGIT_ZERO = b":0"
-_CLAUSE_WORD_COUNT = BITMAP_WORD_COUNT + MAX_TERM_COUNT
+_CLAUSE_WORD_COUNT = BITMAP_WORD_COUNT + 2 * MAX_TERM_COUNT
 
 
 class Clause(Struct):

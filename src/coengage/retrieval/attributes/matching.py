@@ -176,7 +176,7 @@ def select_matching_rows(
 def find_permitted_rows(attributes: Attributes, request: Request, keys: NDArray[np.uint32]) -> NDArray[np.int32]:
     """Return the indexes of the ranked `keys` that the request's filters and limits permit."""
     rows = np.arange(len(keys) + LANE_COUNT, dtype=np.int32)
-    if not any(lists := (request.filter, request.exclude_filter, request.max_per_value)):
+    if not any(lists := request.list_terms()):
         return rows[: len(keys)]
     included, excluded, limits = (Bytes(UInt8, encode_ids(Rows.from_buffers(terms))[:-COPY_SIZE]) for terms in lists)
     conditions, padded_keys = create_conditions(attributes), Array[int](UInt32, np.pad(keys, (0, LANE_COUNT)))

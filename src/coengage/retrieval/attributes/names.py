@@ -11,7 +11,7 @@ from coengage.retrieval.requests import Request
 
 def check_attribute_names(attributes: Attributes, request: Request) -> None:
     """Raise InvalidInputError for an unknown name that differs from a known one only in case or separators."""
-    terms = (*request.filter, *request.exclude_filter, *request.max_per_value)
+    terms = [term for option in request.list_terms() for term in option]
     positions = attributes.name_positions.values[: attributes.totals.attribute_count].tolist() if terms else []
     known_names = [read_node_id(attributes.terms, position) for position in positions]
     spellings = {normalize_name(name): name for name in known_names}

@@ -31,7 +31,7 @@ from coengage.log.archive.checkpoint import load_checkpoint
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
 from coengage.log.maintenance.merge_space import wait_for_merge_space
-from coengage.log.metadata.attribute_names import count_names
+from coengage.log.metadata.attribute_names import read_names
 from coengage.log.read.cut import LogCut, open_cut, read_newest_offset
 from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import (
@@ -345,7 +345,7 @@ class BuildRunner:
             event_budget=event_budget,
             budget_scale=budget.scale,
             version_memory=estimate_version_memory(await list_nodes(self._etcd)),
-            attribute_count=await count_names(self._etcd),
+            attribute_count=len((await read_names(self._etcd)).value.names),
             served_node_counts=served_node_counts,
         )
         manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, {})
