@@ -17,7 +17,7 @@ from pydantic import ValidationError
 from coengage.build.local_build import build_locally
 from coengage.config import load_config, parse_config
 from coengage.config.usage import describe_unused_settings
-from coengage.core.errors import CorruptFileError, InvalidInputError
+from coengage.core.errors import CorruptFileError, InvalidInputError, parse_local_path
 from coengage.core.files import FileReference, write_atomically
 from coengage.core.fit_progress import FitProgress, print_progress, track_progress
 from coengage.core.manifest import Manifest
@@ -162,7 +162,7 @@ class Recommender:
     @classmethod
     def load(cls, path: str | os.PathLike[str], *, clock: Callable[[], float] = time.time) -> Self:
         """Verify and copy the files that `save` wrote. The result doesn't use `path` again."""
-        directory = Path(path).expanduser().absolute()
+        directory = parse_local_path(path).expanduser().absolute()
         manifest = _read_manifest(directory)
         try:
             contents = {file: read_verified_file(directory, file) for file in manifest.record_files.values()}
@@ -181,7 +181,7 @@ class Recommender:
         if self._tombstones:
             raise InvalidInputError("the fitted graph still holds deleted users: fit it again without their events")
         # Otherwise a concurrent call deletes files that this call's manifest names.
-        with acquire_directory_lock(directory := Path(path).expanduser()):
+        with acquire_directory_lock(directory := parse_local_path(path).expanduser()):
             self._write_files(directory)
 
     def _write_files(self, directory: Path) -> None:

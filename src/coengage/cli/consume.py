@@ -9,7 +9,7 @@ from pathlib import Path
 
 import click
 
-from coengage.cli.options import pass_client
+from coengage.cli.options import LocalPath, pass_client
 from coengage.cli.read_options import pass_read_options
 from coengage.client.blocking_client import Client
 from coengage.core.errors import CoengageError
@@ -18,7 +18,7 @@ from coengage.events.read_options import ReadOptions
 from coengage.events.tables import list_sources
 
 SOURCE_PATTERN = re.compile(r"kafka://(?P<brokers>[^/@\s]+)/(?P<topic>[\w.-]+)", re.ASCII)
-FILE_TYPE = click.Path(dir_okay=False, path_type=Path)
+FILE_TYPE = LocalPath(dir_okay=False)
 
 
 @click.command()

@@ -1,6 +1,5 @@
 """The `export` command."""
 
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -12,6 +11,7 @@ import click
 from coengage.build.export import GraphExport
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json, print_table
+from coengage.cli.output_location import list_output_names, stage_output
 from coengage.cli.status import require_version
 from coengage.client.blocking_client import Client
 from coengage.core.errors import CorruptFileError, InvalidInputError, NoFileHolderError
@@ -55,7 +55,7 @@ def download_file(client: Client, directory: Path, file: FileReference) -> None:
 def _write_tables(
     client: Client, manifest: Manifest, tables: list[str], record_neighbor_count: int, directory: Path
 ) -> None:
-    files, file_directory = manifest.export_files, directory / "files"
+    files, file_directory = manifest.export_files, directory.parent / "files"
     with create_progress() as progress, ThreadPoolExecutor(min(read_core_count(), _MAX_THREADS)) as pool:
         downloads = pool.map(partial(download_file, client, file_directory), files)
         list(progress.track(downloads, len(files), description="download"))
@@ -69,10 +69,10 @@ def _write_tables(
 @click.command()
 @click.option(
     "--output-directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    metavar="PATH",
     default="export",
     show_default=True,
-    help="Receives one directory of Parquet files per table.",
+    help="A directory or an s3:// URL. It receives one directory of Parquet files per table.",
 )
 @click.option("--table", "tables", type=click.Choice(TABLES), multiple=True, help="A table to write. Default: all.")
 @click.option(
@@ -87,24 +87,21 @@ def _write_tables(
 @pass_client
 def command(
     client: Client,
-    output_directory: Path,
+    output_directory: str,
     tables: tuple[str, ...],
     record_neighbors: int,
     include_deleted: bool,
     as_json: bool,
 ) -> None:
     """Write the current version's edges, edge-centric records, neighbors, embeddings and codes as Parquet."""
-    paths = {table: output_directory / table for table in tables or TABLES}
-    for path in paths.values():
-        if path.exists():
-            raise InvalidInputError(f"{path} already exists: remove it or choose another --output-directory")
+    directory_name = output_directory.partition("?")[0] if output_directory.startswith("s3://") else output_directory
+    paths = {table: f"{directory_name.rstrip('/')}/{table}" for table in tables or TABLES}
+    for table in sorted(paths.keys() & list_output_names(output_directory)):
+        raise InvalidInputError(f"{paths[table]} already exists: remove it or choose another --output-directory")
     manifest = fetch_manifest(client, include_deleted)
-    output_directory.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory) as directory:
-        _write_tables(client, manifest, list(paths), record_neighbors, Path(directory))
-        for table, path in paths.items():
-            Path(directory, table).rename(path)
+    with stage_output(output_directory) as directory:
+        _write_tables(client, manifest, list(paths), record_neighbors, directory)
     if as_json:
-        print_json({"log_offset": manifest.log_offset, "tables": {table: str(path) for table, path in paths.items()}})
+        print_json({"log_offset": manifest.log_offset, "tables": paths})
     else:
         print_table(["table", "directory"], paths.items())

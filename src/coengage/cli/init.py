@@ -14,6 +14,7 @@ import click
 
 from coengage.cli.current_settings import get_certificate_names, get_role, read_current_settings, read_node_configs
 from coengage.cli.node_files import SHARED_CONFIG_NAME, override_config, remove_unused_settings, write_config
+from coengage.cli.options import LocalPath
 from coengage.config import Config, parse_config, read_config_values
 from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope, compute_majority
 from coengage.core.errors import InvalidInputError
@@ -40,14 +41,14 @@ def _parse_hosts(_context: click.Context, _option: click.Parameter, values: tupl
 
 
 @click.command()
-@click.option("--output-directory", required=True, type=click.Path(file_okay=False, path_type=Path))
+@click.option("--output-directory", required=True, type=LocalPath(file_okay=False))
 @click.option("--storage", multiple=True, callback=_parse_hosts, metavar="HOSTS", help="Hosts of 3 or 5 storage nodes.")
 @click.option("--servers", "server", multiple=True, callback=_parse_hosts, metavar="HOSTS", help="Shards x replicas.")
 @click.option("--controllers", "controller", multiple=True, callback=_parse_hosts, metavar="HOSTS")
 @click.option("--workers", "worker", multiple=True, callback=_parse_hosts, metavar="HOSTS")
 @click.option(
     "--data-directory",
-    type=click.Path(path_type=Path),
+    type=LocalPath(),
     show_default="/var/lib/coengage",
     help="On each host, the parent of the nodes' data directories.",
 )

@@ -8,8 +8,17 @@ from typing import Any
 import click
 
 import coengage
+from coengage.core.errors import parse_local_path
 
 Callback = Callable[..., None]
+
+
+class LocalPath(click.Path):
+    """A path that the command creates, and that can't be a URL."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        return parse_local_path(str(super().convert(value, param, ctx)))
+
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
 config_option = click.option(

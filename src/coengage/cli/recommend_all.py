@@ -1,8 +1,6 @@
 """`coengage recommend-all`."""
 
 import functools
-import tempfile
-from pathlib import Path
 from typing import Any
 
 import click
@@ -13,6 +11,7 @@ from coengage.build.export import list_user_files, read_node_ids
 from coengage.cli.export import download_file, fetch_manifest
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json
+from coengage.cli.output_location import stage_output
 from coengage.cli.request_options import add_filter_options
 from coengage.client.blocking_client import Client
 from coengage.core.result_tables import CHUNK_ROW_COUNT, RECOMMENDATION_SCHEMA
@@ -22,7 +21,7 @@ TIMEOUT_SECONDS = 120.0  # The concurrent responses share it. They take about 10
 
 
 @click.command()
-@click.argument("output_path", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("output_path")
 @click.option(
     "--count", type=click.IntRange(1, MAX_COUNT), show_default=str(DEFAULT_COUNT), help="Candidates per user."
 )
@@ -32,27 +31,26 @@ TIMEOUT_SECONDS = 120.0  # The concurrent responses share it. They take about 10
 @json_option
 @functools.partial(pass_client, timeout=TIMEOUT_SECONDS)
 def command(
-    client: Client, output_path: Path, count: int | None, include_deleted: bool, as_json: bool, **options: Any
+    client: Client, output_path: str, count: int | None, include_deleted: bool, as_json: bool, **options: Any
 ) -> None:
-    """Write the candidates of every user of the current version to the Parquet file OUTPUT_PATH, or replace it."""
+    """Write the candidates of every user of the current version to a Parquet file, or replace it.
+
+    OUTPUT_PATH is a local path or an s3:// URL.
+    """
     manifest = fetch_manifest(client, include_deleted)
     files, chunk_size = list_user_files(manifest), CHUNK_ROW_COUNT // (count or DEFAULT_COUNT)
     user_count = row_count = 0
     versions: set[int] = set()
     flag_counts = {"stale": 0, "pool_degraded": 0}
-    output_path.parent.mkdir(parents=True, exist_ok=True)
-    with (
-        tempfile.TemporaryDirectory(prefix=".recommend-", dir=output_path.parent) as directory,
-        create_progress() as progress,
-    ):
+    with stage_output(output_path, is_file=True) as staged_path, create_progress() as progress:
         # All downloads come first, because a long run can outlast the version's files.
         for file in progress.track(files, description="download"):
-            download_file(client, Path(directory), file)
-        task, temporary_path = progress.add_task("recommend", total=manifest.user_count), Path(directory, "output")
+            download_file(client, staged_path.parent, file)
+        task = progress.add_task("recommend", total=manifest.user_count)
         # Without the Arrow schema, readers get strings instead of dictionaries.
-        with pq.ParquetWriter(temporary_path.absolute(), RECOMMENDATION_SCHEMA, store_schema=False) as writer:
+        with pq.ParquetWriter(staged_path, RECOMMENDATION_SCHEMA, store_schema=False) as writer:
             for file in files:
-                user_ids = read_node_ids(Path(directory, file.name))
+                user_ids = read_node_ids(staged_path.parent / file.name)
                 for start in range(0, len(user_ids), chunk_size):
                     chunk_ids = user_ids[start : start + chunk_size].to_pylist()
                     table = client.recommend_table(chunk_ids, count, **options)
@@ -62,7 +60,6 @@ def command(
                         flag_counts[name] += pc.sum(table[name], min_count=0).as_py()
                     user_count, row_count = user_count + len(chunk_ids), row_count + len(table)
                     progress.update(task, completed=user_count)
-        temporary_path.replace(output_path)
     for name in filter(flag_counts.get, flag_counts):
         click.echo(f"Warning: {flag_counts[name]:,} of {row_count:,} rows have {name}=true.", err=True)
     if as_json:

@@ -6,14 +6,13 @@ import queue
 import signal
 import threading
 import time
-from pathlib import Path
 from typing import Any
 
 import click
 
 from coengage.cli.local_cluster.layout import PORT_COUNT, LocalClusterOptions
 from coengage.cli.local_cluster.supervisor import run_local_cluster
-from coengage.cli.options import config_option
+from coengage.cli.options import LocalPath, config_option
 from coengage.config.source import export_config_source
 
 _SIGNAL_CHECK_INTERVAL = 0.5
@@ -25,7 +24,7 @@ _POSITIVE = click.IntRange(min=1)
 @click.option(
     "--data-directory",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=LocalPath(file_okay=False),
     help="Holds all data and logs. The same directory resumes the cluster.",
 )
 @click.option(

@@ -1,9 +1,12 @@
 """Types that the configuration sections share."""
 
 import re
+from pathlib import Path
 from typing import Annotated
 
-from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, PlainSerializer
+from pydantic import AfterValidator, BaseModel, BeforeValidator, ConfigDict, Field, PlainSerializer
+
+from coengage.core.errors import parse_local_path
 
 _SECONDS_PER_UNIT = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}
 
@@ -20,6 +23,7 @@ def parse_duration(value: object) -> float:
 Duration = Annotated[
     float, BeforeValidator(parse_duration), Field(gt=0), PlainSerializer(lambda seconds: f"{seconds:f}s")
 ]
+LocalDirectory = Annotated[Path, AfterValidator(parse_local_path)]
 
 
 class Section(BaseModel):

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 
 from pydantic import AwareDatetime, Field, StringConstraints, field_validator
 
-from coengage.config.base import Section
+from coengage.config.base import LocalDirectory, Section
 
 Role = Literal["storage", "server", "controller", "worker"]
 Scope = Literal["read", "write", "admin"]
@@ -25,7 +25,7 @@ class ClusterConfig(Section):
     """The "host:port" of every storage node, in the same order on all nodes."""
     bootstrap_until: AwareDatetime | None = None
     """Until this time, the storage nodes create a new cluster if all of them are empty. `coengage init` sets it."""
-    etcd_socket_directory: Path | None = None
+    etcd_socket_directory: LocalDirectory | None = None
     """Set by `coengage up`: etcd members connect through Unix sockets here, so that their data names no ports."""
 
     @field_validator("storage_nodes")
@@ -51,7 +51,7 @@ class NodeConfig(Section):
     """The first of the node's consecutive internal ports. The file service listens on it."""
     http_port: int = Field(default=8400, ge=1, le=65535)
     """A server's public port."""
-    data_directory: Path = Path("data")
+    data_directory: LocalDirectory = Path("data")
     """Where the node stores its files."""
     threads: int | None = Field(default=None, ge=1)
     """A worker's concurrent tasks (one per core if unset), or the threads of a storage node's etcd (4 if unset)."""
@@ -68,7 +68,7 @@ class NodeConfig(Section):
 
 
 class SecurityConfig(Section):
-    secrets_directory: Path | None = None
+    secrets_directory: LocalDirectory | None = None
     """The credentials of the internal ports, relative to the configuration file. Required to bind beyond loopback."""
     # `init` turns it on. It is off otherwise, because it doubles the CPU cost of transfers and loopback doesn't
     # need it. Turn it on if others can read or alter the network's traffic.

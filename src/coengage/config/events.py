@@ -2,12 +2,11 @@
 
 import re
 from collections.abc import Mapping
-from pathlib import Path
 from typing import Self
 
 from pydantic import Field, PositiveFloat, field_validator, model_validator
 
-from coengage.config.base import Duration, Section
+from coengage.config.base import Duration, LocalDirectory, Section
 
 _MAX_WEIGHT_IN_UNITS = 16
 _TYPE_BIT_COUNT = 8
@@ -62,7 +61,7 @@ class LogConfig(Section):
     """Time of one pass that erases deleted users' events from the log. A deletion waits for at most two passes."""
     commit_interval: Duration = 0.2
     """Time between a busy server's commits. Longer saves CPU and etcd writes, and delays acknowledgements."""
-    merged_directory: Path | None = None
+    merged_directory: LocalDirectory | None = None
     """Where a storage node keeps merged segments, which are most of the log. In node.data_directory if unset."""
     archive: str | None = None
     """An s3:// URL or an absolute directory that all nodes reach. Events that versions have read move there."""

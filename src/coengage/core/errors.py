@@ -1,6 +1,9 @@
 """Errors whose messages are shown to users, and their form in HTTP responses."""
 
+import os
+import re
 from http import HTTPStatus
+from pathlib import Path
 
 import msgspec
 
@@ -103,3 +106,10 @@ class NoFileHolderError(InvalidInputError):
 
 class CorruptFileError(CoengageError):
     """A stored file is truncated, fails its checksum or has an unsupported format version."""
+
+
+def parse_local_path(path: str | os.PathLike[str]) -> Path:
+    """Refuse a URL, which `Path` would turn into a relative path such as `s3:/bucket`."""
+    if re.match(r"\w{2,}:/", os.fspath(path)):
+        raise InvalidInputError(f"expected a local path, got the URL {os.fspath(path)!r}")
+    return Path(path)
