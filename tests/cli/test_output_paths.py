@@ -82,4 +82,4 @@ def test_url_is_refused_by_save_and_by_settings(working_directory):
     with pytest.raises(InvalidInputError, match="expected a local path"):
         recommender.save("s3://bucket/model")
     with pytest.raises(InvalidInputError, match="expected a local path"):
-        parse_config({"events": {"merged_directory": "s3://bucket/merged"}})
+        parse_config({"log": {"merged_directory": "s3://bucket/merged"}})

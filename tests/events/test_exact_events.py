@@ -12,7 +12,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
-from fsspec.implementations.arrow import ArrowFSWrapper
+from pyarrow import fs
 
 from coengage import InvalidInputError
 from coengage.client.json_records import convert_event
@@ -219,15 +219,15 @@ def test_name_of_the_local_zone_is_not_read_as_utc(monkeypatch, request):
 
 
 def test_failed_listing_fails_a_pattern(tmp_path, monkeypatch):
-    def list_directory(filesystem, path, **options):
-        if path.endswith("/b"):
-            raise OSError("the connection failed")
-        return list_entries(filesystem, path, **options)
+    class FailingFileSystem(fs.LocalFileSystem):
+        def get_file_info(self, selector):
+            if getattr(selector, "base_dir", "").endswith("/b"):
+                raise OSError("the connection failed")
+            return super().get_file_info(selector)
 
     for name in "ab":
         write_file(tmp_path / name / "0.json", json.dumps(PAIR))
-    list_entries = ArrowFSWrapper.ls
-    monkeypatch.setattr(ArrowFSWrapper, "ls", list_directory)
+    monkeypatch.setattr(fs, "LocalFileSystem", FailingFileSystem)
     with pytest.raises(InvalidInputError, match="the connection failed"):
         read_events(tmp_path / "*/*.json")
 

@@ -135,18 +135,6 @@ def test_directory_skips_only_metadata_silently(tmp_path):
     assert len(read_rows(tmp_path / "**/*.csv")) == 1
 
 
-@pytest.mark.parametrize("log_name", ["_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"])
-def test_table_with_a_transaction_log_is_refused(tmp_path, log_name):
-    write_file(tmp_path / log_name, "{}")
-    directory = tmp_path / "data" if log_name.startswith("metadata") else tmp_path
-    pq.write_to_dataset(pa.Table.from_pylist([EVENT]), directory, partition_cols=["event_type"])
-    for location in (tmp_path, tmp_path / "**/*.parquet", directory / "event_type=click"):
-        with pytest.raises(InvalidInputError, match="deleted rows"):
-            read_rows(location)
-    with pytest.warns(UserWarning, match="deleted rows"):
-        assert read_rows(directory.rglob("*.parquet")) == [EVENT]
-
-
 def test_int96_and_compressed_parquet(tmp_path):
     times = [datetime(year, 1, 2, tzinfo=UTC) for year in (1, 1601, 9999)]
     table = pa.Table.from_pylist([PAIR | {"timestamp": time} for time in times])

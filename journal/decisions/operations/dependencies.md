@@ -11,12 +11,13 @@ imported without being declared.
 | distributed | An entry in `Worker.extensions`, for the tasks' shared state | `WorkerPlugin`, which replaced it |
 | distributed | `Scheduler.worker_send` and `Worker.stream_handlers`, to send a stage before its tasks | `Client.run` is a separate call that waits for the worker, and is not ordered with tasks. |
 | distributed | `heartbeat_interval`, `Server.close`, and the name `time` in `distributed.batched` | None |
+| pyiceberg | `PyArrowFileIO._initialize_fs`, to give it our file system | Properties, from which it creates its own S3 client and asks AWS for the region |
 | tornado | `IOLoop.time`, replaced by `time.monotonic` in controller and worker processes | None. Its documentation says that a monotonic clock is **not supported** any more. Without it, a clock set back stalls every periodic callback, heartbeats included. |
 | numba | `global_compiler_lock`, `cgutils`, `cpu_target`, subclasses of its cache in `Dispatcher._cache`, and a wrapper around `Dispatcher.compile` | None |
 
 The public port's TLS also opens the file of the `_ssl` module, to find the OpenSSL that it uses ([request-styles.md](../requests/request-styles.md)).
 
-These four are bounded below their next minor release. To raise a bound, run the tests and `python -m tests.faults.campaign`.
+These packages are bounded below their next minor release. To raise a bound, run the tests and `python -m tests.faults.campaign`.
 The cost is that an application which needs only the client also gets the bounds.
 
 With every direct dependency at its lowest allowed version (`uv pip compile --resolution lowest-direct`, Python 3.11), the 139

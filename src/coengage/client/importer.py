@@ -18,7 +18,7 @@ from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.events.ipc import write_stream
 from coengage.events.item_tables import read_items
 from coengage.events.read_options import EventInput, ItemReadOptions, ReadOptions
-from coengage.events.readers.input_file import InputFile
+from coengage.events.readers.input_file import StoredInput
 from coengage.events.schema import MIN_TIMESTAMP, UNKNOWN_TIMESTAMP
 from coengage.events.tables import ReadReport, Source, list_sources, read_source
 
@@ -50,7 +50,7 @@ class _Uploader:
         self._send, self._target, self._batch_bytes, self._encode = send, target, batch_bytes, encode
         self._on_progress = on_progress
         self._total = Acknowledgement(0, 0)
-        self._files: list[InputFile] = []
+        self._files: list[StoredInput] = []
         self._report = ReadReport()
 
     def _encode_batches(self, tables: Iterable[pa.Table]) -> Iterator[Batch]:
@@ -125,7 +125,7 @@ class Importer(_Uploader):
         return True
 
     async def _send_sources(self, sources: list[Source], options: ReadOptions, event_types: list[str]) -> None:
-        self._files = [source for source in sources if isinstance(source, InputFile)]
+        self._files = [source for source in sources if isinstance(source, StoredInput)]
 
         async def upload_batch(batch: Batch) -> None:
             started_at = time.monotonic()
@@ -164,7 +164,7 @@ class ItemImporter(_Uploader):
 
     async def send_items(self, items: EventInput, options: ItemReadOptions) -> ImportResult:
         sources = await read_input(list_sources, items, options)
-        self._files = [source for source in sources if isinstance(source, InputFile)]
+        self._files = [source for source in sources if isinstance(source, StoredInput)]
         batches = self._encode_batches(read_items(sources, options, self._report))
         while batch := await read_input(next, batches, None):
             await self._send_batch(batch)

@@ -21,14 +21,15 @@ from coengage.events.read_options import FORMAT_OPTIONS, EventInput, ReadOptions
 from coengage.events.readers.base import ColumnSelector
 from coengage.events.readers.columnar import read_arrow_stream, read_pandas
 from coengage.events.readers.conversion import ChunkConverter, EventConverter
+from coengage.events.readers.directory_tree import DirectoryTree
 from coengage.events.readers.formats import Reader, choose_reader, list_format_options
-from coengage.events.readers.input_file import InputFile
+from coengage.events.readers.input_file import InputFile, StoredInput
 from coengage.events.readers.paths import list_files
 from coengage.events.readers.records import read_records
 from coengage.events.schema import EVENT_SCHEMA, UNKNOWN_TIMESTAMP, concatenate_events
 from coengage.events.streams import StreamConverter
 
-Source = InputFile | tuple[Reader, Any]  # A file, or a reader with its in-memory input.
+Source = StoredInput | tuple[Reader, Any]  # A file or a part of a table, or a reader with its in-memory input.
 
 _READ_ERRORS = (
     InvalidInputError,
@@ -103,9 +104,10 @@ def _split_input(events: EventInput) -> list[Source]:
     if not head or not isinstance(head[0], str | os.PathLike):
         return [(read_records, values if isinstance(values, Sequence) else itertools.chain(head, iterator))]
     files: list[Source] = []
+    trees: dict[str, DirectoryTree] = {}
     for location in itertools.chain(head, iterator):
         with prefix_errors(location):
-            files += list_files(location)
+            files += list_files(location, trees)
     return files
 
 
@@ -133,7 +135,7 @@ def read_tables(
 ) -> Iterator[pa.Table]:
     """Yield the results of `converter`. Errors start with the file's path, or else with `input_name`."""
     options = converter.options
-    file = source if isinstance(source, InputFile) else None
+    file = source if isinstance(source, StoredInput) else None
     with prefix_errors(file.path if file else input_name):
         read_chunks, content = source if isinstance(source, tuple) else (choose_reader(source, options.table), source)
         partitions = file.parse_partitions(selector_type.reads_working_directory) if file else {}

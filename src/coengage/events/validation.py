@@ -112,7 +112,9 @@ def decode_column(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     except pa.ArrowInvalid:
         values = column.cast(pa.large_binary()).fill_null(b"").to_pylist()
         is_invalid = np.array([value.decode(errors="ignore").encode() != value for value in values])
-        reject_rows(is_invalid, field, "expected valid UTF-8", column, "save the input as UTF-8")
+        are_uuids = all(len(value) in (0, 16) for value in values)
+        advice = "if the values are binary UUIDs, convert them to text" if are_uuids else "save the input as UTF-8"
+        reject_rows(is_invalid, field, "expected valid UTF-8", column, advice)
         raise
 
 

@@ -105,10 +105,16 @@ class ColumnSelector(ColumnMatcher):
         )
 
     def warn_about_times(self, names: Iterable[Any]) -> None:
-        is_untimed = "timestamp" not in self._columns and "timestamp" not in self.options.column_names
-        if is_untimed and (time_names := [name for name in names if name not in self._columns.values()]):
-            advice = f"set {describe_option('timestamp_column')} to the events' time, or to {IGNORED_COLUMN} for none"
+        """Raise instead if the timestamp is a partition, whose date would merge a user's events of one day."""
+        time_names = [name for name in names if name not in self._columns.values() and name not in self.partitions]
+        if not time_names or "timestamp" in self.options.column_names:
+            return
+        advice = f"set {describe_option('timestamp_column')} to the events' time, or to {IGNORED_COLUMN} for none"
+        if (used_name := self._columns.get("timestamp")) is None:
             warnings.warn(f"the columns {time_names!s:.300} are not read as timestamps; {advice}", stacklevel=1)
+        elif used_name in self.partitions and used_name != "timestamp":
+            cause = f"either the partition {used_name!r:.100} or the columns {time_names!s:.300} may be the timestamp"
+            raise InvalidEventError(None, "timestamp", f"{cause}; {advice}")
 
     def mark_partitions(self, chunk: Chunk) -> None:
         """Turn the fields that come from the path into cells like those of delimited text."""
@@ -124,6 +130,7 @@ class ColumnSelector(ColumnMatcher):
         return None
 
     def get_column(self, table: pa.Table, name: str) -> pa.Array | pa.ChunkedArray:
-        if name in table.column_names:
-            return table[name]
-        return pa.repeat(pa.scalar(self.partitions[name], pa.string()), len(table))
+        return table[name] if name in table.column_names else self.repeat_partition(name, len(table))
+
+    def repeat_partition(self, name: str, row_count: int) -> pa.Array:
+        return pa.repeat(pa.scalar(self.partitions[name], pa.string()), row_count)

@@ -1,4 +1,4 @@
-"""Readers of Parquet files, Arrow streams and pandas tables."""
+"""Readers of Parquet files, parts of tables, Arrow streams and pandas tables."""
 
 import datetime
 from collections.abc import Callable, Iterable, Iterator
@@ -7,11 +7,14 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from numpy.typing import NDArray
 
-from coengage.events.python_values import convert_to_python
 from coengage.events.readers.base import CHUNK_ROWS, TIME_INDEX_NAME, Chunk, ColumnSelector
-from coengage.events.readers.input_file import InputFile
+from coengage.events.readers.input_file import InputFile, TablePart
+from coengage.events.readers.nested_columns import LazyColumn, flatten_columns
 from coengage.events.readers.records import read_records
+
+_INDEX_NAME = "__index_level_0__"  # Of an unnamed pandas index.
 
 
 def read_parquet(file: InputFile, selector: ColumnSelector) -> Iterator[Chunk]:
@@ -45,57 +48,70 @@ def _list_range_indexes(file: pq.ParquetFile) -> dict[str, range]:
     return {name: values for name, values in ranges.items() if len(values) == file.metadata.num_rows}
 
 
-def _replace_view_types(column_type: pa.DataType) -> pa.DataType:
-    """Arrow can't select rows of the view types, in which Polars exports text."""
-    if pa.types.is_dictionary(column_type):
-        return pa.dictionary(column_type.index_type, _replace_view_types(column_type.value_type), column_type.ordered)
-    if isinstance(column_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
-        value_type = _replace_view_types(column_type.field(0).type)
-        return column_type if value_type == column_type.field(0).type else pa.large_list(value_type)
-    if pa.types.is_string_view(column_type):
-        return pa.large_string()
-    return pa.large_binary() if pa.types.is_binary_view(column_type) else column_type
+def read_table_part(part: TablePart, selector: ColumnSelector) -> Iterator[Chunk]:
+    yield from read_batches(part.schema, lambda names: _resize_batches(part.read_columns(names)), selector)
+    part.position = part.size
 
 
 def read_arrow_stream(source: object, selector: ColumnSelector) -> Iterator[Chunk]:
     """Read any object with the Arrow stream protocol, such as a PyArrow, Polars or DuckDB table."""
     stream = pa.RecordBatchReader.from_stream(source)
+    return read_batches(stream.schema, lambda names: _resize_batches(batch.select(names) for batch in stream), selector)
 
-    def resize_batches(names: list[str]) -> Iterator[pa.Table]:
-        batches, row_count = [], 0
-        for batch in stream:
-            for start in range(0, len(batch), CHUNK_ROWS):
-                batches.append(batch.select(names).slice(start, CHUNK_ROWS))
-                row_count += len(batches[-1])
-                if row_count >= CHUNK_ROWS:
-                    yield pa.Table.from_batches(batches)
-                    batches, row_count = [], 0
-        if batches:
-            yield pa.Table.from_batches(batches)
 
-    return read_batches(stream.schema, resize_batches, selector)
+def _resize_batches(source: Iterable[pa.RecordBatch]) -> Iterator[pa.Table]:
+    batches, row_count = [], 0
+    for batch in source:
+        for start in range(0, len(batch), CHUNK_ROWS):
+            batches.append(batch.slice(start, CHUNK_ROWS))
+            row_count += len(batches[-1])
+            if row_count >= CHUNK_ROWS:
+                yield pa.Table.from_batches(batches)
+                batches, row_count = [], 0
+    if batches:
+        yield pa.Table.from_batches(batches)
 
 
 def read_batches(
     schema: pa.Schema, read_columns: Callable[[list[str]], Iterable[pa.Table]], selector: ColumnSelector
 ) -> Iterator[Chunk]:
-    if selector.parents.intersection(schema.names):
-        batches = read_columns(schema.names)
-        rows = (row for batch in batches for row in zip(*map(convert_to_python, batch.columns), strict=True))
-        yield from read_records((dict(zip(schema.names, row, strict=True)) for row in rows), selector)
-        return
-    stored_names = [
-        (TIME_INDEX_NAME if name == "__index_level_0__" and pa.types.is_timestamp(value_type) else name, name)
-        for name, value_type in zip(schema.names, schema.types, strict=True)
-    ]
-    columns, sources = selector.select([name for name, _ in stored_names]), dict(stored_names)
-    time_fields = [field for field in schema if pa.types.is_timestamp(field.type) or pa.types.is_date(field.type)]
-    selector.check_first_row({field.name: datetime.date.min for field in time_fields})
+    """Read only the columns that give a field. The fields of a map are known only with the first rows."""
+    has_time_index = _INDEX_NAME in schema.names and pa.types.is_timestamp(schema.field(_INDEX_NAME).type)
+    stored_names = {TIME_INDEX_NAME: _INDEX_NAME} if has_time_index else {}
+    parents = selector.parents.intersection(schema.names)
+    names = [TIME_INDEX_NAME if has_time_index and name == _INDEX_NAME else name for name in schema.names]
+    names = [name for name in names if name not in parents]
+
+    def flatten_table(table: pa.Table) -> tuple[list[str], dict[str, LazyColumn], NDArray[np.int64]]:
+        columns, rows = flatten_columns(table, selector.parents)
+        columns |= {name: columns.pop(stored) for name, stored in stored_names.items() if stored in columns}
+        return [*names, *(name for name in columns if name not in names)], columns, rows
+
+    def check_columns(table: pa.Table) -> None:
+        flat_names, columns, _ = flatten_table(table)
+        selector.select(flat_names)
+        types = dict(zip(schema.names, schema.types, strict=True))
+        types |= {name: column().type for name, column in columns.items() if name not in names}
+        time_names = [
+            name
+            for name, value_type in types.items()
+            if pa.types.is_timestamp(value_type) or pa.types.is_date(value_type)
+        ]
+        selector.check_first_row(dict.fromkeys(time_names, datetime.date.min))
+
+    empty_table = pa.Table.from_batches([], schema)
+    if not (has_map := any("map<" in str(schema.field(name).type) for name in parents)):
+        check_columns(empty_table)
+    used_names = {stored_names.get(name, name) for name in selector.match(flatten_table(empty_table)[0]).values()}
     row_count = 0
-    for batch in filter(len, read_columns(list({sources[name] for name in columns.values() if name in sources}))):
-        arrays = {field: selector.get_column(batch, sources.get(name, name)) for field, name in columns.items()}
-        arrays = {field: array.cast(_replace_view_types(array.type)) for field, array in arrays.items()}
-        yield Chunk(arrays, np.arange(row_count, row_count + len(batch)))
+    for batch in filter(len, read_columns([name for name in schema.names if name in used_names | parents])):
+        if has_map and not row_count:
+            check_columns(batch)
+        flat_names, columns, rows = flatten_table(batch)
+        arrays = {field: pa.nulls(len(rows)) for field in selector.id_fields}
+        for field, name in selector.match(flat_names).items():
+            arrays[field] = columns[name]() if name in columns else selector.repeat_partition(name, len(rows))
+        yield Chunk(arrays, rows + row_count)
         row_count += len(batch)
 
 

@@ -8,9 +8,9 @@ from typing import Any
 
 from coengage.core.errors import InvalidInputError
 from coengage.events.readers.base import Chunk, ColumnSelector
-from coengage.events.readers.columnar import read_parquet
+from coengage.events.readers.columnar import read_parquet, read_table_part
 from coengage.events.readers.delimited import read_delimited_file
-from coengage.events.readers.input_file import SAMPLE_BYTES, ZIP_SIGNATURE, InputFile, choose_table
+from coengage.events.readers.input_file import SAMPLE_BYTES, ZIP_SIGNATURE, InputFile, StoredInput, choose_table
 from coengage.events.readers.json_files import read_json_array, read_json_objects
 from coengage.events.readers.spreadsheets import read_spreadsheet
 
@@ -21,8 +21,10 @@ _WORKBOOK_MEMBERS = {"[Content_Types].xml", "content.xml"}
 _AUXILIARY_MEMBER = re.compile(r"(?i)(^|/)([_.]|readme|license|$)")
 
 
-def choose_reader(file: InputFile, table_name: str | None) -> Reader:
+def choose_reader(file: StoredInput, table_name: str | None) -> Reader:
     """Choose the format by content, because exports are often misnamed. Also choose the member of a ZIP archive."""
+    if not isinstance(file, InputFile):
+        return read_table_part
     if file.sample.startswith(ZIP_SIGNATURE) and not file.member:
         with file.open(is_seekable=True) as stream:
             if not zipfile.is_zipfile(stream):

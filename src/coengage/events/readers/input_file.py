@@ -1,14 +1,15 @@
-"""Access to the content of a file that may be compressed."""
+"""The inputs that a path expands to: files, which may be compressed, and parts of tables."""
 
 import bz2
 import contextlib
+import hashlib
 import io
 import json
 import lzma
 import re
 import zipfile
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, TextIO
 from urllib.parse import unquote
@@ -28,6 +29,8 @@ _CODEC_SIGNATURES = {
     "zstd": rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2aM\x18",  # A data frame, or a skippable one.
     "lz4": rb"\x04\x22M\x18",
 }
+_HADOOP_EXTENSIONS = (".lz4", ".snappy", ".deflate", ".lzo")
+_HADOOP_SIGNATURES = (b"\0", b"x\x9c", b"\x89LZO")  # The size of a block, and the headers of zlib and lzop.
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -40,13 +43,40 @@ def choose_table(names: Sequence[str], candidates: Sequence[str], requested_name
 
 
 @dataclass
-class InputFile:
-    filesystem: fs.FileSystem
+class StoredInput:
     path: str
     size: int
+    revision: str  # Changes if the rows at `path` do: a modification time, or the deletions that apply.
+    position: int = field(default=0, init=False)  # Bytes read so far, for progress reports.
+
+    def get_fingerprint(self) -> bytes:
+        return hashlib.sha256(repr((self.path, self.size, self.revision)).encode()).digest()
+
+    def update_position(self) -> None:
+        """Set `position`, if the reader doesn't."""
+
+    def parse_partitions(self, has_working_directory: bool = True) -> dict[str, str | None]:
+        raise NotImplementedError
+
+
+@dataclass
+class TablePart(StoredInput):
+    """Some of the current rows of a Delta Lake or Iceberg table."""
+
+    schema: pa.Schema
+    partition_names: Sequence[str]
+    read_columns: Callable[[list[str]], Iterable[pa.RecordBatch]]
+
+    def parse_partitions(self, has_working_directory: bool = True) -> dict[str, str | None]:
+        """The values are in the rows, not in the path."""
+        return dict.fromkeys(self.partition_names)
+
+
+@dataclass
+class InputFile(StoredInput):
+    filesystem: fs.FileSystem
     working_directory: str = ""  # The prefix of `path` that the caller didn't write.
     member: str | None = None  # The file to read, if this is a ZIP archive.
-    position: int = 0  # Bytes read so far, for progress reports.
     _text_source: pa.NativeFile | None = None
 
     @contextlib.contextmanager
@@ -56,6 +86,9 @@ class InputFile:
             signature = source.read(8)
             source.seek(0)
             codec = next((name for name, pattern in _CODEC_SIGNATURES.items() if re.match(pattern, signature)), None)
+            if self.path.endswith(_HADOOP_EXTENSIONS) and signature.startswith(_HADOOP_SIGNATURES):
+                cause = f"Hadoop's {self.path.rpartition('.')[2]} compression is not supported"
+                raise InvalidInputError(f"{cause}; write the file with gzip, bzip2 or Zstandard, or as Parquet")
             self._text_source = None if is_seekable else source
             if self.member:
                 stream: Any = zipfile.ZipFile(source).open(self.member)  # noqa: SIM115

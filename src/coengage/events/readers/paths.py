@@ -1,73 +1,104 @@
-"""Expansion of paths, directories, glob patterns and S3 URLs to files."""
+"""Expansion of paths, directories, glob patterns and S3 URLs to inputs that can be read independently."""
 
-import contextlib
 import glob
+import importlib.util
 import os
 import re
 import warnings
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Any
 from urllib.parse import unquote
 
-from fsspec.implementations.arrow import ArrowFSWrapper
 from pyarrow import fs
 
 from coengage.core.errors import InvalidInputError
-from coengage.events.readers.input_file import InputFile
+from coengage.events.readers.directory_tree import DirectoryTree, get_parent
+from coengage.events.readers.input_file import InputFile, StoredInput, TablePart
+from coengage.events.readers.table_formats import (
+    DELTA,
+    ICEBERG,
+    ICEBERG_METADATA_NAME,
+    detect_table_format,
+    list_obsolete_files,
+    reject_table_files,
+)
 
 # Athena, Hive, Redshift and Firehose write files without an extension. README and Makefile are not such files.
 _EVENT_FILE_NAME = re.compile(
-    r"(.*\.(?i:parquet|csv|tsv|jsonl?|ndjson|xlsx)|(?![A-Z][A-Za-z]*$)[^.]+)(?i:\.(gz|bz2|zst|lz4|xz|zip))?"
+    r"(.*\.(?i:parquet|csv|tsv|jsonl?|ndjson|xlsx|c\d{3,})|(?![A-Z][A-Za-z]*$)[^.]+)"
+    r"(?i:\.(gz|bz2|zst|lz4|xz|zip|snappy|deflate|lzo))?"
 )
-_TABLE_LOG = re.compile(r"/(_delta_log|\.hoodie|metadata/[^/]*\.metadata\.json)$")
+_HIDDEN_NAME = re.compile(r"\..*|_[^=]*", re.DOTALL)  # As in Spark, `_day=1` is a partition.
 _S3_URL = re.compile(r"(s3://[^/?]*)(.*?)(\?(?:region|scheme|endpoint_override|allow_\w+|tls_\w+)=.*)?", re.DOTALL)
+_TABLE_LIBRARIES = {DELTA: ("deltalake", "delta"), ICEBERG: ("pyiceberg", "iceberg")}  # The module and its extra.
 
 
-class StrictFileSystem(ArrowFSWrapper):  # type: ignore[misc]
-    """fsspec's `glob` takes a directory for empty if its listing raises OSError."""
-
-    def ls(self, path: str, detail: bool = False, **options: Any) -> list[Any]:
-        try:
-            return super().ls(path, detail=detail, **options)
-        except FileNotFoundError:
-            return []
-        except OSError as error:
-            raise InvalidInputError(f"cannot list {path}: {error}") from error
-
-
-def list_files(location: str | os.PathLike[str]) -> list[InputFile]:
+def list_files(location: str | os.PathLike[str], trees: dict[str, DirectoryTree] | None = None) -> list[StoredInput]:
+    """Return the picklable inputs at `location`. Calls that share `trees` list each directory once."""
     filesystem, path = resolve_location(os.fspath(location))
-    matches = [filesystem.get_file_info(path)]
-    is_single_file = matches[0].is_file
-    if matches[0].type == fs.FileType.NotFound:
-        matches = filesystem.get_file_info(StrictFileSystem(filesystem).glob(path)) if glob.has_magic(path) else []
-        matches = [match for match in matches if not is_hidden(match.path, path)]
-    if not matches:
-        raise InvalidInputError("no such file or directory")
-    directories = [match.path for match in matches if match.type == fs.FileType.Directory]
-    children = [
-        child for name in directories for child in filesystem.get_file_info(fs.FileSelector(name, recursive=True))
+    url = _S3_URL.fullmatch(os.fspath(location))
+    query = (url[3] or "")[1:] if url else ""
+    tree = ({} if trees is None else trees).setdefault(f"{filesystem.type_name}?{query}", DirectoryTree(filesystem))
+    matches = _find_matches(tree, path)
+    directories = {match.path for match in matches if match.type == fs.FileType.Directory}
+    descendants = tree.list_descendants(name for name in directories if get_parent(name) not in directories)
+    if (parts := _list_table_parts(tree, matches, query)) is not None:
+        return [*parts]
+    visible = [
+        entry for entry in descendants if entry.type != fs.FileType.Directory and not is_hidden(entry.path, path)
     ]
-    if isinstance(filesystem, fs.LocalFileSystem):
-        _reject_dangling_links(path, [*matches, *children])
-    visible = [child for child in children if child.is_file and not is_hidden(child.path, path)]
-    entries = [*matches, *(child for child in visible if _EVENT_FILE_NAME.fullmatch(child.base_name))]
-    sizes = {entry.path: entry.size for entry in entries if entry.is_file}
-    for entry in [*children, *list_table_logs(filesystem, sizes)]:
-        if entry.type != fs.FileType.NotFound and _TABLE_LOG.search(entry.path):
-            cause = f"{entry.path} marks a Delta Lake, Iceberg or Hudi table, whose files also hold deleted rows"
-            if not is_single_file:  # The caller may have taken single files from the table's log.
-                raise InvalidInputError(f"{cause}; export the table to Parquet, or pass it as an Arrow table in Python")
-            warnings.warn(f"{cause}; pass only its current files", stacklevel=1)
-    if not sizes:
+    entries = [*matches, *(entry for entry in visible if _EVENT_FILE_NAME.fullmatch(entry.base_name))]
+    for link in (Path(entry.path) for entry in entries if entry.type == fs.FileType.NotFound):
+        raise InvalidInputError(f"{link} is a link to {link.readlink()}, which does not exist")
+    files = {entry.path: entry for entry in entries if entry.is_file}
+    reject_table_files(tree, files)
+    if not files:
         raise InvalidInputError("expected a regular file, or a directory of Parquet, CSV, TSV, JSON or .xlsx files")
-    if skipped_names := [child.base_name for child in visible if child.path not in sizes]:
+    if skipped_names := [entry.base_name for entry in visible if entry.path not in files]:
         warnings.warn(f"{path}: skipped the files {skipped_names!s:.300}; pass them by name to read them", stacklevel=1)
-    is_relative = isinstance(filesystem, fs.LocalFileSystem) and not Path(location).expanduser().is_absolute()
+    is_relative = tree.is_local and not Path(location).expanduser().is_absolute()
     working_directory = str(Path.cwd()) if is_relative else ""
-    return [InputFile(filesystem, name, sizes[name], working_directory) for name in sort_paths(sizes)]
+    paths = sort_paths(files.keys() - list_obsolete_files(tree, files))
+    return [
+        InputFile(name, files[name].size, str(files[name].mtime_ns), filesystem, working_directory) for name in paths
+    ]
+
+
+def _find_matches(tree: DirectoryTree, path: str) -> list[fs.FileInfo]:
+    entry = tree.filesystem.get_file_info(path)
+    if entry.is_file and not entry.size and tree.list_children(path):  # On S3, an empty object may mark a directory.
+        return [fs.FileInfo(path, fs.FileType.Directory)]
+    if entry.type != fs.FileType.NotFound:
+        return [entry]
+    matches = tree.match_pattern(path) if glob.has_magic(path) else []
+    if not (matches := [match for match in matches if not is_hidden(match.path, path)]):
+        raise InvalidInputError("no such file or directory")
+    return matches
+
+
+def _list_table_parts(tree: DirectoryTree, matches: list[fs.FileInfo], query: str) -> Sequence[TablePart] | None:
+    """Return None unless the only match is a table of Delta Lake or Iceberg, or a metadata file of Iceberg."""
+    entry, *others = matches
+    if others:
+        return None
+    if entry.is_file:
+        table_format = ICEBERG if ICEBERG_METADATA_NAME.fullmatch(entry.base_name) else None
+    else:
+        table_format = detect_table_format(tree, entry.path, _TABLE_LIBRARIES)
+    if not table_format:
+        return None
+    module, extra = _TABLE_LIBRARIES[table_format]
+    if not importlib.util.find_spec(module):
+        advice = f"run `pip install '.[{extra}]'` in coengage's source tree"
+        raise InvalidInputError(f"a table of {table_format} needs the {extra} extra: {advice}")
+    if table_format == DELTA:
+        from coengage.events.readers.delta import list_delta_parts
+
+        return list_delta_parts(tree.filesystem, entry.path, query)
+    from coengage.events.readers.iceberg import find_current_metadata, list_iceberg_parts
+
+    return list_iceberg_parts(tree.filesystem, entry.path if entry.is_file else find_current_metadata(tree, entry.path))
 
 
 def sort_paths(paths: Iterable[str]) -> list[str]:
@@ -91,15 +122,6 @@ def _pad_numbers(path: str) -> str:
     return re.sub(r"\d+", lambda digits: digits[0].zfill(32), path)
 
 
-def _reject_dangling_links(requested_path: str, entries: Iterable[fs.FileInfo]) -> None:
-    """Arrow's listings omit a link whose target is absent, such as a file on a disk that is not mounted."""
-    directories = [Path(entry.path) for entry in entries if entry.type == fs.FileType.Directory]
-    paths = [path for directory in directories for path in directory.iterdir() if _EVENT_FILE_NAME.fullmatch(path.name)]
-    for path in [*paths, *map(Path, glob.glob(requested_path, recursive=True))]:  # noqa: PTH207
-        if path.is_symlink() and not is_hidden(str(path), requested_path) and not path.exists():
-            raise InvalidInputError(f"{path} is a link to {path.readlink()}, which does not exist")
-
-
 def resolve_location(location: str) -> tuple[fs.FileSystem, str]:
     if url := _S3_URL.fullmatch(location):  # `from_uri` would decode each % of the key, and split it at a ?.
         filesystem, bucket = fs.FileSystem.from_uri(url[1] + (url[3] or ""))
@@ -115,15 +137,4 @@ def resolve_location(location: str) -> tuple[fs.FileSystem, str]:
 
 def is_hidden(path: str, requested_path: str) -> bool:
     """Recognize metadata and uncommitted output, such as `_SUCCESS` and `_temporary/`, unless the caller named it."""
-    return any(part.startswith(("_", ".")) for part in set(path.split("/")) - set(requested_path.split("/")))
-
-
-def list_table_logs(filesystem: fs.FileSystem, paths: Iterable[str]) -> list[fs.FileInfo]:
-    """Look for a transaction log above Parquet files, since a pattern or a partition's directory doesn't list it."""
-    entries = []
-    for root in {re.sub(r"(/[^/]+=[^/]*)*/[^/]*$", "", path) for path in paths if path.endswith(".parquet")}:
-        with contextlib.suppress(OSError):  # The caller may lack the permission to list `root`.
-            entries += filesystem.get_file_info([f"{root}/_delta_log", f"{root}/.hoodie"])
-            if root.endswith("/data"):
-                entries += filesystem.get_file_info(fs.FileSelector(f"{root.removesuffix('/data')}/metadata"))
-    return entries
+    return any(map(_HIDDEN_NAME.fullmatch, set(path.split("/")) - set(requested_path.split("/"))))
