@@ -403,3 +403,17 @@ def test_client_and_status_command_load_no_heavy_library():
     code = "import sys, coengage.cli.status; from coengage import AsyncClient, Client; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert not {"numba", "dask", "distributed", "numpy", "pyarrow", "pydantic"} & set(modules)
+
+
+async def test_write_fails_if_a_proxy_lacks_the_time_route():
+    async def handle_request(request):
+        paths.append(request.path)
+        return (
+            web.Response(status=404) if request.path == "/v1/time" else web.json_response({"accepted": 1, "offset": 1})
+        )
+
+    paths = []
+    async with RawTestServer(handle_request, host="127.0.0.1") as proxy, AsyncClient(str(proxy.make_url(""))) as client:
+        with pytest.raises(CoengageError, match="/v1/time returned 404"):
+            await client.hide_items("tent")
+    assert set(paths) == {"/v1/time"}

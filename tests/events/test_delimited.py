@@ -133,7 +133,7 @@ def test_columns_option_is_checked_and_replaces_a_header(read_text):
     assert read_text("1,2,5\n", columns="user_id,item_id,rating") == [("1", "2")]
     assert read_text("0,1\n7,8\n", user_column="0", item_column="1") == [("7", "8")]
     with pytest.raises(InvalidInputError, match="write timestamp"):
-        read_text("1,2,3\n", columns="user_id,item_id,timestmp")
+        read_text("1,2,3\n", columns="user_id,item_id,tmestmp")
     with pytest.raises(InvalidInputError, match="expected 2 columns"):
         read_text("1,2,2024-03-15 10:00\n", columns="user_id,item_id")
 

@@ -117,3 +117,23 @@ def test_hour_after_noon_keeps_its_value_beside_pm_and_is_invalid_beside_am():
     assert parse_values(["3/15/2024 20:20:30 PM"]) == [EXPECTED]
     with pytest.raises(InvalidEventError):
         parse_values(["3/15/2024 13:00 AM"])
+
+
+@pytest.mark.parametrize("convert", [int, float, str])
+@pytest.mark.parametrize(
+    "values", [[99_999_999, 100_000_001], [1710534030, 17104968000], [EXPECTED, 171053403], [EXPECTED, 253402300799000]]
+)
+def test_number_that_contradicts_the_unit_of_its_column_is_refused(values, convert):
+    values, parser = list(map(convert, values)), TimestampParser()
+    with pytest.raises(InvalidEventError, match=r"row 1.* unit.*--timestamp-format"):
+        parse_values(values)
+    with pytest.raises(InvalidEventError, match=" unit"):
+        for value in reversed(values):
+            parser.parse(pa.array([value]))
+    assert parse_values(values, "ms") == [int(value) for value in values]
+
+
+def test_column_may_have_old_times_in_one_unit_or_recent_times_in_several():
+    assert parse_values([0, 789_652_009, 1710534030]) == [0, 789_652_009_000, EXPECTED]
+    assert parse_values([-1, 5, 789_652_009_000, EXPECTED]) == [-1, 5, 789_652_009_000, EXPECTED]
+    assert parse_values([-1, 1710534030, EXPECTED]) == [-1, EXPECTED, EXPECTED]

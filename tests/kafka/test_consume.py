@@ -13,17 +13,19 @@ from unittest import mock
 import httpx
 import pytest
 from click.testing import CliRunner
+from confluent_kafka import KafkaError, KafkaException, Producer
 from prometheus_client.parser import text_string_to_metric_families
 
 from coengage.cli.consume import command
 from coengage.core.errors import InvalidEventError, InvalidInputError, UnavailableError
 from coengage.events.read_options import ReadOptions
-from coengage.kafka.consumer import TopicConsumer
+from coengage.kafka.consumer import TopicConsumer, check_error
 from coengage.kafka.properties import read_properties
 from tests.support.cluster import COMMAND, LocalCluster
 from tests.support.kafka import MockKafka
 from tests.support.waiting import wait_until
 
+FETCH, JOIN_GROUP = 1, 11  # API keys.
 MESSAGE_TIME = 1_700_000_000_000
 # The mock cluster's rebalance takes as long as the session timeout.
 GROUP_PROPERTIES = "# A comment\n\nsession.timeout.ms = 5000\nheartbeat.interval.ms=500\n"
@@ -140,7 +142,7 @@ def test_consumer_reports_lag_and_rejoins_after_outage(cluster, kafka, proxy, st
     wait_until(lambda: read_metric(first_port, "coengage_consumer_lag_messages") == 150, "a lag of all messages")
     proxy.drops_acknowledgements = False
     wait_until(lambda: read_metric(first_port, "coengage_consumer_lag_messages") == 0, "a lag of 0")
-    assert "rejoining the group" in consumer.read_log()
+    assert "_MAX_POLL_EXCEEDED" in consumer.read_log()
     assert_saved_once(cluster, user_id, range(150))
 
 
@@ -179,7 +181,7 @@ def test_invalid_messages_go_to_file(cluster, kafka, start_consumer, user_id, tm
     records = sorted(map(json.loads, path.read_text().splitlines()[1:]), key=lambda record: record["partition"])
     assert [record.get("value") for record in records] == ["not JSON", None, INVALID_VALUES[2].decode(), ""]
     assert base64.b64decode(records[1]["value_base64"]) == b"\xff"
-    assert "unknown types ['view']" in records[2]["cause"]
+    assert "unknown types ['view']" in records[2]["cause"] and "tombstone" in records[3]["cause"]
     assert_saved_once(cluster, user_id, range(4))
 
 
@@ -192,6 +194,56 @@ def test_invalid_messages_go_to_topic(kafka, start_consumer):
     headers = dict(messages[INVALID_VALUES[2]].headers())
     assert (int(headers["coengage.partition"]), int(headers["coengage.timestamp"])) == (2, MESSAGE_TIME)
     assert b"unknown types" in headers["coengage.cause"]
+
+
+@pytest.mark.parametrize(
+    ("api_key", "error_code"), [(JOIN_GROUP, KafkaError.REBALANCE_IN_PROGRESS), (FETCH, KafkaError.REQUEST_TIMED_OUT)]
+)
+def test_consumer_outlives_an_error_that_librdkafka_retries(kafka, start_consumer, user_id, api_key, error_code):
+    kafka.produce_messages(encode_messages(user_id, range(4)))
+    kafka.fail_next_request(api_key, error_code)
+    consumer = start_consumer()
+    wait_until(lambda: consumer.poll() is not None or kafka.count_committed_messages() == 4, "the commit")
+    assert consumer.poll() is None and KafkaError(error_code).name() in consumer.read_log()
+
+
+def test_consumer_outlives_a_topic_that_is_briefly_unknown(kafka, start_consumer, user_id):
+    def recover_from_error(error_code, message_count):
+        wait_until(lambda: KafkaError(error_code).name() in consumer.read_log() or consumer.poll(), "the error")
+        assert consumer.poll() is None
+        kafka.set_topic_error(0)
+        kafka.produce_messages(encode_messages(user_id, range(4)))
+        wait_until(lambda: kafka.count_committed_messages() == message_count, "the commit")
+
+    kafka.set_topic_error(KafkaError.LEADER_NOT_AVAILABLE)
+    consumer = start_consumer(properties="topic.metadata.refresh.interval.ms=200")
+    recover_from_error(KafkaError.LEADER_NOT_AVAILABLE, 4)
+    kafka.set_topic_error(KafkaError.UNKNOWN_TOPIC_OR_PART)
+    recover_from_error(KafkaError.UNKNOWN_TOPIC_OR_PART, 8)
+
+
+@pytest.mark.parametrize("error_code", [KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError._BAD_COMPRESSION])
+def test_permanent_error_stops_consumer(error_code):
+    with pytest.raises(KafkaException):
+        check_error(KafkaError(error_code))
+
+
+def test_committed_transaction_leaves_no_lag(kafka, start_consumer, user_id, first_port):
+    producer = Producer({"bootstrap.servers": kafka.address, "transactional.id": "writer"})
+    producer.init_transactions(60)
+    producer.begin_transaction()
+    producer.produce("events", encode_messages(user_id, [1])[0])
+    producer.commit_transaction(60)
+    start_consumer("--metrics-port", first_port)
+    wait_until(lambda: kafka.count_committed_messages() == 2, "the commit of the message and of its marker")
+    assert read_metric(first_port, "coengage_consumer_lag_messages") == 0
+
+
+def test_dead_letter_may_be_as_large_as_the_broker_allows(kafka, start_consumer):
+    kafka.produce_messages([value := b"x" * 1_020_000])
+    consumer = start_consumer("--dead-letter-topic", "invalid")
+    wait_until(lambda: consumer.poll() is not None or kafka.count_committed_messages() == 1, "the commit")
+    assert consumer.poll() is None and kafka.read_messages("invalid", 1)[0].value() == value
 
 
 def test_import_options_and_backfill(cluster, kafka, start_consumer, user_id):

@@ -79,7 +79,7 @@ def command(
     def consume_topic(stop_event: threading.Event) -> None:
         write_dead_letters = None if read_options.skip_invalid_rows else dead_letters.refuse_dead_letters
         if dead_letter_topic:
-            producer = Producer(shared_properties | properties.PRODUCER_REQUIREMENTS)
+            producer = Producer(properties.PRODUCER_DEFAULTS | shared_properties | properties.PRODUCER_REQUIREMENTS)
             write_dead_letters = functools.partial(dead_letters.produce_dead_letters, producer, dead_letter_topic)
         elif dead_letter_file:
             write_dead_letters = functools.partial(dead_letters.append_dead_letters, dead_letter_file)

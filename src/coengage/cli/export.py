@@ -18,6 +18,7 @@ from coengage.core.errors import CorruptFileError, InvalidInputError, NoFileHold
 from coengage.core.files import FileReference, compute_checksum, write_atomically
 from coengage.core.manifest import Manifest
 from coengage.core.resources import read_core_count
+from coengage.events.readers.paths import S3_URL
 
 TABLES = ("edges", "records", "neighbors", "embeddings", "codes")
 _MAX_THREADS = 8  # Each holds a few hundred MB.
@@ -94,7 +95,7 @@ def command(
     as_json: bool,
 ) -> None:
     """Write the current version's edges, edge-centric records, neighbors, embeddings and codes as Parquet."""
-    directory_name = output_directory.partition("?")[0] if output_directory.startswith("s3://") else output_directory
+    directory_name = url[1] + url[2] if (url := S3_URL.fullmatch(output_directory)) else output_directory
     paths = {table: f"{directory_name.rstrip('/')}/{table}" for table in tables or TABLES}
     for table in sorted(paths.keys() & list_output_names(output_directory)):
         raise InvalidInputError(f"{paths[table]} already exists: remove it or choose another --output-directory")

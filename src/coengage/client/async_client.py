@@ -239,7 +239,7 @@ class AsyncClient:
             await self._write_order.cancel_failed_writes(timeout, started_at)  # No failed deletion may follow the time.
             time_ms, endpoint = await self._write_order.read_time(timeout, WRITE_HEDGE_SECONDS, started_at)
             time_requests.append((endpoint, started_at))
-            return time_ms or time.time_ns() // 1_000_000
+            return time_ms
 
         async def send_hedged(request: Request, endpoint: Endpoint | None, started_at: float) -> bytes:
             if backfill and len(request.body) >= MIN_BULK_BYTES:
@@ -446,9 +446,6 @@ class AsyncClient:
         attempt.endpoint.record_degradation(result.pool_degraded)
         return result
 
-    async def _find_responsive_endpoint(self) -> Endpoint:
-        return (await self._pool.send(Request("GET", "/healthz"), self._timeout, READ_HEDGE_SECONDS)).attempt.endpoint
-
     async def _load_importer(self) -> None:
         """An application that only reads never loads PyArrow. Loading it on the event loop would stall other calls."""
         if not self._is_importer_loaded:
@@ -465,8 +462,7 @@ class AsyncClient:
     async def _send_version_command(self, target: str) -> dict[str, Any]:
         """The request is never retried, because another server can't tell what its first copy has done."""
         request, now = Request("POST", target), time.monotonic()
-        async with self._write_order.start_write(request, self._timeout, READ_HEDGE_SECONDS, now) as (write, first):
-            endpoint = first or await self._find_responsive_endpoint()
+        async with self._write_order.start_write(request, self._timeout, READ_HEDGE_SECONDS, now) as (write, endpoint):
             response = endpoint.send(write)
             await asyncio.wait([response], timeout=max(self._timeout, ROLLBACK_TIMEOUT_SECONDS))
             if response.cancel():

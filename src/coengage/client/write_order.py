@@ -14,7 +14,7 @@ import msgspec
 
 from coengage.client.connection import Endpoint, Request
 from coengage.client.failover import EndpointPool
-from coengage.core.errors import InvalidInputError
+from coengage.core.errors import CoengageError, InvalidInputError
 from coengage.core.results import CurrentTime
 from coengage.core.write_ids import MAX_CANCELLED_IDS, WRITE_ID_LENGTH, generate_write_id
 
@@ -58,16 +58,15 @@ class WriteOrder:
     def __init__(self, pool: EndpointPool) -> None:
         self._pool, self._failed_ids = pool, SharedIdSet()
 
-    async def read_time(
-        self, timeout: float, hedge_delay: float, started_at: float
-    ) -> tuple[int | None, Endpoint | None]:
-        """Return the cluster's time in Unix milliseconds, and the server that answered. Before 0.5.1, none does."""
+    async def read_time(self, timeout: float, hedge_delay: float, started_at: float) -> tuple[int, Endpoint]:
+        """Return the cluster's time in Unix milliseconds, and the server that answered."""
         try:
             body, attempt = await self._pool.send(Request("GET", "/v1/time"), timeout, hedge_delay, None, started_at)
         except InvalidInputError as error:
             if error.status != 404:
                 raise
-            return None, None
+            cause = "GET /v1/time returned 404, and writes need it for their order"
+            raise CoengageError(f"{cause}; check the URL, and let any proxy pass all of /v1/") from error
         return msgspec.json.decode(body, type=CurrentTime).time_ms, attempt.endpoint
 
     async def cancel_failed_writes(self, timeout: float, started_at: float | None = None) -> None:
@@ -81,15 +80,14 @@ class WriteOrder:
     @contextlib.asynccontextmanager
     async def start_write(
         self, request: Request, timeout: float, hedge_delay: float, started_at: float
-    ) -> AsyncIterator[tuple[Request, Endpoint | None]]:
+    ) -> AsyncIterator[tuple[Request, Endpoint]]:
         """Yield `request` with a write ID that expires at `started_at + timeout`, and a responsive server."""
         await self.cancel_failed_writes(timeout, started_at)
         time_ms, endpoint = await self.read_time(timeout, hedge_delay, started_at)
         remaining_seconds = min(started_at + timeout - time.monotonic(), MAX_WRITE_SECONDS)
-        write_id = generate_write_id(time_ms + int(1000 * remaining_seconds)) if time_ms else ""
+        write_id = generate_write_id(time_ms + int(1000 * remaining_seconds))
         try:
-            yield request._replace(write_id=write_id, call_time_ms=time_ms or 0), endpoint
+            yield request._replace(write_id=write_id, call_time_ms=time_ms), endpoint
         except BaseException:
-            if write_id:
-                self._failed_ids.add_id(write_id)
+            self._failed_ids.add_id(write_id)
             raise

@@ -32,9 +32,11 @@ class CoengageError(Exception):
     problem_type = "about:blank"
     row: int | None = None
     field: str | None = None
+    option_advice = ""  # The end of the message, if that names options of the commands. HTTP requests have none.
 
     def to_problem(self) -> Problem:
-        return Problem(self.problem_type, HTTPStatus(self.status).phrase, self.status, str(self), self.row, self.field)
+        detail = str(self).removesuffix(f"; {self.option_advice}")
+        return Problem(self.problem_type, HTTPStatus(self.status).phrase, self.status, detail, self.row, self.field)
 
 
 class InvalidInputError(CoengageError, ValueError):
@@ -48,9 +50,10 @@ class InvalidEventError(InvalidInputError):
 
     problem_type = "urn:coengage:invalid-event"
 
-    def __init__(self, row: int | None, field: str | None, cause: str) -> None:
-        super().__init__(row, field, cause)
-        self.row, self.field, self.cause = row, field, cause
+    def __init__(self, row: int | None, field: str | None, cause: str, option_advice: str = "") -> None:
+        super().__init__(row, field, cause, option_advice)
+        self.row, self.field, self.option_advice = row, field, option_advice
+        self.cause = f"{cause}; {option_advice}" if option_advice else cause
         self.message = self.format_message(None if row is None else f"row {row}")
 
     def __str__(self) -> str:
@@ -58,7 +61,10 @@ class InvalidEventError(InvalidInputError):
 
     def format_message(self, row_location: str | None) -> str:
         location = ", ".join(filter(None, [row_location, self.field and f"field {self.field}"]))
-        return f"{location}: {self.cause}"
+        return f"{location}: {self.cause}" if location else self.cause
+
+    def set_row(self, row: int) -> None:
+        self.row, self.message = row, self.format_message(f"row {row}")
 
 
 class BatchTooLargeError(InvalidInputError):

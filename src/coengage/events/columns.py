@@ -1,5 +1,7 @@
 """Matching of an input's column names to event fields."""
 
+import itertools
+import operator
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -22,6 +24,15 @@ def _find_spellings(names: Sequence[Any], expected: str) -> list[Any]:
     return [name for name in names if normalize_name(name) == expected]
 
 
+def is_misspelling(name: object, expected: str) -> bool:
+    """Return whether one added, missing, replaced or transposed letter separates the normalized names."""
+    first, second = normalize_name(name), normalize_name(expected)
+    start = sum(itertools.takewhile(bool, map(operator.eq, first, second)))
+    first, second = first[start:], second[start:]
+    is_transposed = first[:2] == second[1::-1] and first[2:] == second[2:]
+    return first != second and (first[1:] in (second, second[1:]) or first == second[1:] or is_transposed)
+
+
 class ColumnMatcher:
     """`column_names` holds the columns that the caller named, by field. `partition_keys` are columns in a path."""
 
@@ -40,10 +51,11 @@ class ColumnMatcher:
         for field in self.fields:
             candidates = self.find_candidates(names, field)
             if len(candidates) > 1:
-                advice = f"name only one of them {field.name}, or set {describe_option(field.column_option)}"
-                raise InvalidEventError(None, field.name, f"the columns {candidates!s:.300} all match; {advice}")
+                cause = f"the columns {candidates!s:.300} all match; name only one of them {field.name}"
+                raise InvalidEventError(None, field.name, cause, f"or set {describe_option(field.column_option)}")
             if candidates:
                 columns[field.name] = candidates[0]
+        self._reject_misspellings(names, columns)
         if "timestamp" not in self._column_names and "timestamp" not in normalize_name(
             columns.get("timestamp", "timestamp")
         ):
@@ -53,8 +65,24 @@ class ColumnMatcher:
     def reject_durations(self, events: pa.Table) -> None:
         """Raise if an alias such as `time` gave `events` (EVENT_SCHEMA) small numbers as timestamps."""
         if self._timestamp_alias and ((times := events["timestamp"].to_numpy()) > 0)[times < _MAX_DURATION].any():
-            advice = f"name the events' time timestamp, or set {describe_option('timestamp_column')} (- for none)"
-            raise InvalidEventError(None, "timestamp", f"{self._timestamp_alias!r:.100} may hold durations; {advice}")
+            cause = f"{self._timestamp_alias!r:.100} may hold durations; name the events' time timestamp"
+            advice = f"or set {describe_option('timestamp_column')} (- for none)"
+            raise InvalidEventError(None, "timestamp", cause, advice)
+
+    def _reject_misspellings(self, names: Sequence[Any], columns: Mapping[str, Any]) -> None:
+        """Other unknown names are ignored, but this one would silently give each event the field's default."""
+        for field in self.fields:
+            if field.is_required or field.is_sparse or field.name in columns or field.name in self._column_names:
+                continue
+            for name in names:
+                parent, _, child = format_name(name).rpartition(".")
+                if (
+                    is_misspelling(child if parent in self.parents else name, field.name)
+                    and name not in columns.values()
+                ):
+                    cause = f"{name!r:.100} looks like a misspelling; name it {field.name}"
+                    advice = f"or set {describe_option(field.column_option)} to it, or to {IGNORED_COLUMN} for none"
+                    raise InvalidEventError(None, field.name, cause, advice)
 
     def find_candidates(self, names: Sequence[Any], field: EventField) -> list[Any]:
         """Return the exact matches, else those that differ in case or punctuation, else the field's aliases."""

@@ -176,7 +176,8 @@ def _read_aliases(encoded_events: list[msgspec.Raw], columns: dict[str, list[Any
         except _JSON_ERRORS as error:
             raise InvalidEventError(row, field, str(error)) from error
         except InvalidEventError as error:
-            raise InvalidEventError(row, error.field, error.cause) from error
+            error.set_row(row)
+            raise
 
 
 def build_column(values: Sequence[object], field: str) -> pa.Array:

@@ -16,7 +16,12 @@ class InvalidRowsError(InvalidEventError):
 
 
 def reject_rows(
-    is_invalid: NDArray[np.bool_] | pa.Array, field: str, summary: str, values: pa.Array = None, advice: str = ""
+    is_invalid: NDArray[np.bool_] | pa.Array,
+    field: str,
+    summary: str,
+    values: pa.Array = None,
+    advice: str = "",
+    option_advice: str = "",
 ) -> None:
     """Raise InvalidRowsError if `is_invalid` marks any row. `values` is an Arrow array or a list."""
     if not isinstance(is_invalid, np.ndarray):
@@ -27,6 +32,6 @@ def reject_rows(
             cause += (
                 f", got {describe_value(values[row].as_py() if isinstance(values[row], pa.Scalar) else values[row])}"
             )
-        error = InvalidRowsError(row, field, f"{cause}; {advice}" if advice else cause)
+        error = InvalidRowsError(row, field, f"{cause}; {advice}" if advice else cause, option_advice)
         error.is_invalid, error.summary = is_invalid, summary
         raise error

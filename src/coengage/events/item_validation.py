@@ -36,7 +36,7 @@ _ARROW_LISTS = pa.ListType | pa.LargeListType | pa.FixedSizeListType
 def check_names(names: Collection[Any]) -> None:
     if len(names) > MAX_ATTRIBUTE_COUNT:
         cause = f"at most {MAX_ATTRIBUTE_COUNT} attribute names can be saved, and these make {len(names)}"
-        raise InvalidInputError(f"{cause}: {sorted(map(str, names))!s:.1000}; {SELECTION_ADVICE}")
+        raise InvalidEventError(None, None, f"{cause}: {sorted(map(str, names))!s:.1000}", SELECTION_ADVICE)
     spellings: dict[str, str] = {}
     for name in names:
         if (
@@ -117,8 +117,8 @@ def _format_values(values: pa.ChunkedArray | list[Any], name: str) -> pa.Chunked
         elif is_plain_decimal(value_type) or value_type == pa.uuid():
             texts = _format_each(values.to_pylist())
         else:
-            cause = f"expected text, numbers, booleans or lists of them, got {value_type!s:.100}; {SELECTION_ADVICE}"
-            raise InvalidEventError(None, name, cause)
+            cause = f"expected text, numbers, booleans or lists of them, got {value_type!s:.100}"
+            raise InvalidEventError(None, name, cause, SELECTION_ADVICE)
     reject_rows(texts.is_null(), name, "expected UTF-8 text, a boolean or an exact number", values)
     return decode_column(pa.chunked_array([texts]), name)
 
@@ -134,7 +134,7 @@ def _normalize_attribute(column: Any, name: str, keep_nulls: bool) -> pa.ListArr
     try:
         texts = _format_values(values, name).combine_chunks() if len(rows) else pa.array([], pa.string())
     except InvalidRowsError as error:  # It marks values, not rows.
-        row_error = InvalidRowsError(int(rows[error.row]), name, f"{error.summary}; {SELECTION_ADVICE}")
+        row_error = InvalidRowsError(int(rows[error.row]), name, error.summary, SELECTION_ADVICE)
         row_error.summary, row_error.is_invalid = error.summary, np.bincount(rows, error.is_invalid, len(counts)) > 0
         raise row_error from None
     indexes = np.flatnonzero(pc.binary_length(texts).to_numpy())

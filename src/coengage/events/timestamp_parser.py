@@ -20,9 +20,12 @@ from coengage.events.schema import MAX_UNIX_NUMBER
 Times = NDArray[np.float64]  # Unix milliseconds; NaN where a value can't be parsed.
 
 NANOSECONDS_PER_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
-# A number has the unit that puts it between the years 1973 and 5138. Smaller numbers are milliseconds.
-UNIT_THRESHOLDS = np.array([10**8, 10**11, 10**14, 10**17])
-INFERRED_UNITS = np.array([NANOSECONDS_PER_UNIT[unit] for unit in ("ms", "s", "ms", "us", "ns")])
+MIN_UNIX_TIME = 10**8  # A smaller number is in milliseconds.
+# By digit count, the unit that puts a number between the years 1973 and 2286, or 0 if none does.
+INFERRED_UNITS = np.array([10**6] * 9 + [10**9, 10**9, 0, 10**6, 10**6, 0, 10**3, 10**3, 0, 1, 1])
+# Of the times from 1973 to 2001. As likely, they are other times in the unit of their column's other numbers.
+UNCERTAIN_DIGIT_COUNTS = (9, 12, 15, 18)
+POWERS_OF_TEN = 10 ** np.arange(19)
 SPREADSHEET_EPOCH_DAY = 25569  # The serial number of 1970-01-01.
 MONTH_NAMES = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 # By digit count.
@@ -42,14 +45,15 @@ DATE_TIME_PATTERN = (
     r"(?: ?\[.+\]| \(.+\)| (?:[a-z][\w/]{2,}|[+-]\d+)(?: m=\S+)?)?)?"  # The zone names of Java, JavaScript and Go.
     r"(?P<year> \d{4})?)?$"
 )
-FORMAT_ADVICE = f"use RFC 3339, or set {describe_option('timestamp_format')}, such as"
+FORMAT_ADVICE = f"or set {describe_option('timestamp_format')}, such as"
 
 
 def reject_ambiguous(values: pa.Array, is_ambiguous: NDArray[np.bool_], cause: str, example: str) -> None:
     """Raise an error that `skip_invalid_rows` doesn't skip, because the rows are valid in some format."""
     if is_ambiguous.any():
         row = int(is_ambiguous.argmax())
-        raise InvalidEventError(row, "timestamp", f"{values[row].as_py()!r:.100} {cause}; {FORMAT_ADVICE} {example}")
+        cause = f"{values[row].as_py()!r:.100} {cause}; use RFC 3339"
+        raise InvalidEventError(row, "timestamp", cause, f"{FORMAT_ADVICE} {example}")
 
 
 def match_pattern(texts: pa.Array, pattern: str) -> NDArray[np.bool_]:
@@ -111,8 +115,18 @@ def parse_times_of_day(parts: dict[str, pa.Array]) -> Times:
     return (minutes * 60 + seconds) * 1000 + map_distinct(parts["fraction"], lambda text: int(text.ljust(3, "0")))
 
 
-def replace_calendar_numbers(numbers: NDArray[Any], times: Times) -> Times:
-    """Read the numbers of one length as dates, such as 20240315 or 202403152020, if most of them start with one."""
+def convert_units(numbers: NDArray[Any], units: NDArray[np.int64]) -> Times:
+    """`units` are in nanoseconds."""
+    times = np.round(numbers * (units / 10**6))
+    if (units < 10**6).any():  # Integer division, because float64 can't hold nanoseconds.
+        times = np.where(units < 10**6, numbers // np.maximum(10**6 // units, 1).astype(np.uint32), times)
+        times[numbers > MAX_UNIX_NUMBER] = np.nan
+    return times
+
+
+def parse_calendar_numbers(numbers: NDArray[Any]) -> tuple[NDArray[np.bool_], Times]:
+    """Mark and parse the numbers of one length, such as 20240315 or 202403152020, if most of them start with a date."""
+    is_calendar, times = np.zeros(len(numbers), bool), np.empty(len(numbers))
     smallest, largest = float(np.fmin.reduce(numbers)), float(np.fmax.reduce(numbers))
     for digit_count, calendar_format in CALENDAR_FORMATS.items():
         scale = 10 ** (digit_count - 8)
@@ -128,13 +142,15 @@ def replace_calendar_numbers(numbers: NDArray[Any], times: Times) -> Times:
                 )
             else:
                 times[has_length] = parse_with_format(pa.array(integers), calendar_format)
-    return times
+                is_calendar |= has_length
+    return is_calendar, times
 
 
 class TimestampParser:
     """Parses one input's chunks in order.
 
-    The first chunk that tells day from month decides, and a date that contradicts it is an error.
+    The first chunk that tells day from month decides, and a date that contradicts it is an error. So are numbers in
+    two units, if any has one of UNCERTAIN_DIGIT_COUNTS.
     """
 
     def __init__(self, timestamp_format: str | None = None) -> None:
@@ -142,6 +158,7 @@ class TimestampParser:
         self._is_day_first: bool | None = None
         self._is_first_text = True
         self._has_date_numbers = self._has_absolute_times = False
+        self._digit_counts: set[int] = set()  # Of the numbers so far whose unit was inferred.
 
     def parse(self, values: pa.Array) -> pa.Array:
         """Return Unix milliseconds or Arrow timestamps. Nulls stay null."""
@@ -156,9 +173,11 @@ class TimestampParser:
             if is_rounded.any():
                 cause = f"a float of {bit_width} bits rounds a time; export integers or 64-bit floats"
                 raise InvalidEventError(int(is_rounded.argmax()), "timestamp", cause)
-        if self._format is None and values.type == pa.int64() and not values.null_count:
+        has_certain_units = self._digit_counts.isdisjoint(UNCERTAIN_DIGIT_COUNTS)
+        if self._format is None and values.type == pa.int64() and not values.null_count and has_certain_units:
             numbers = values.to_numpy()
             if all(int(numbers[index]) in UNAMBIGUOUS_MILLISECONDS for index in (numbers.argmin(), numbers.argmax())):
+                self._digit_counts.add(13)
                 return values
         if self._format and self._format not in ("excel", *NANOSECONDS_PER_UNIT):
             times = parse_with_format(values, self._format)
@@ -169,7 +188,7 @@ class TimestampParser:
         is_null = values.is_null(nan_is_null=True).to_numpy(zero_copy_only=False)
         cause = f"expected the format {self._format!r}" if self._format else "expected a date or a Unix time"
         is_invalid = ~(is_null | (np.abs(times) < 2**53))
-        reject_rows(is_invalid, "timestamp", cause, values, f"{FORMAT_ADVICE} '%d/%m/%y %H:%M'")
+        reject_rows(is_invalid, "timestamp", cause, values, "use RFC 3339", f"{FORMAT_ADVICE} '%d/%m/%y %H:%M'")
         return pa.array(np.where(is_null, 0, times).astype(np.int64), mask=is_null)
 
     @np.errstate(invalid="ignore", over="ignore")  # `parse` reports infinite values.
@@ -178,23 +197,34 @@ class TimestampParser:
         if self._format == "excel":
             return np.round((numbers.astype(np.float64) - SPREADSHEET_EPOCH_DAY) * 86_400_000)
         if self._format:
-            units = np.array(NANOSECONDS_PER_UNIT[self._format])
-        else:
-            for start, end in TICK_RANGES:
-                reject_ambiguous(values, (numbers >= start) & (numbers < end), "may be .NET or Windows ticks", "ns")
-            units = INFERRED_UNITS[np.searchsorted(UNIT_THRESHOLDS, numbers, side="right")]
-        times = np.round(numbers * (units / 10**6))
-        if (units < 10**6).any():  # Integer division, because float64 can't hold nanoseconds.
-            times = np.where(units < 10**6, numbers // np.maximum(10**6 // units, 1).astype(np.uint32), times)
-            times[numbers > MAX_UNIX_NUMBER] = np.nan
-        return times if self._format else replace_calendar_numbers(numbers, times)
+            return convert_units(numbers, np.array(NANOSECONDS_PER_UNIT[self._format]))
+        for start, end in TICK_RANGES:
+            reject_ambiguous(values, (numbers >= start) & (numbers < end), "may be .NET or Windows ticks", "ns")
+        is_calendar, calendar_times = parse_calendar_numbers(numbers)
+        digit_counts = np.searchsorted(POWERS_OF_TEN, numbers, side="right")  # 0 for a negative number.
+        self._check_units(values, digit_counts, ~is_calendar & (numbers != 0) & (numbers <= MAX_UNIX_NUMBER))
+        return np.where(
+            is_calendar, calendar_times, convert_units(numbers, np.maximum(INFERRED_UNITS[digit_counts], 1))
+        )
+
+    def _check_units(self, values: pa.Array, digit_counts: NDArray[np.int64], is_unix_time: NDArray[np.bool_]) -> None:
+        for digit_count in pc.unique(digit_counts[is_unix_time]).to_pylist():
+            self._digit_counts.add(digit_count)
+            has_several_units = len(set(INFERRED_UNITS[list(self._digit_counts)])) > 1
+            if not INFERRED_UNITS[digit_count]:
+                cause = "is between the years 1973 and 2286 in no unit"
+            elif has_several_units and not self._digit_counts.isdisjoint(UNCERTAIN_DIGIT_COUNTS):
+                cause = "suggests another unit than the numbers before it"
+            else:
+                continue
+            reject_ambiguous(values, is_unix_time & (digit_counts == digit_count), cause, "s or ms")
 
     def _reject_date_numbers(self, texts: pa.Array, times: Times) -> None:
         """A small number that may be a date is a relative time only among other relative times."""
-        is_date_number = (times > 0) & (times < UNIT_THRESHOLDS[0])
+        is_date_number = (times > 0) & (times < MIN_UNIX_TIME)
         is_date_number[is_date_number] = match_pattern(texts.filter(is_date_number), DATE_NUMBER_PATTERN)
         cause, example = "may be a spreadsheet serial number or a date", "excel, '%d%m%Y', s or ms"
-        is_absolute = times >= UNIT_THRESHOLDS[0]
+        is_absolute = times >= MIN_UNIX_TIME
         self._has_absolute_times |= bool(is_absolute.any())
         if self._has_absolute_times or (self._is_first_text and is_date_number.sum() == len(texts) - texts.null_count):
             reject_ambiguous(texts, is_date_number, cause, example)

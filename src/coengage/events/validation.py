@@ -192,7 +192,7 @@ def _normalize_event_types(
     is_scalar = pa.types.is_primitive(column.type) or is_plain_decimal(column.type)
     if not is_scalar and column.type not in (pa.string(), pa.null()):
         advice = f"set {describe_option('event_type_column')}, as parent.child for a nested field"
-        raise InvalidEventError(None, "event_type", f"expected text, got a column of type {column.type}; {advice}")
+        raise InvalidEventError(None, "event_type", f"expected text, got a column of type {column.type}", advice)
     encoded = column.cast(pa.string()).dictionary_encode(null_encoding="encode")
     indexes = pa.concat_arrays([chunk.indices for chunk in encoded.chunks])  # The chunks share one dictionary.
     renames = {name: name for name in event_types or ()} | {
@@ -210,8 +210,9 @@ def _normalize_event_types(
             pa.array([name not in event_types for name in names]).take(indexes),
             "event_type",
             f"unknown types {sorted(unknown_names)[:100]!s:.300}{note}",
-            advice=f"use one of {', '.join(event_types)}, or add each to [events.weights]; to import, set "
-            "--event-type SOURCE=TYPE (event_type_map in Python) or --event-type-column (- for none)",
+            advice=f"use one of {', '.join(event_types)}, or add each to [events.weights]",
+            option_advice="to import, set --event-type SOURCE=TYPE (event_type_map in Python) "
+            "or --event-type-column (- for none)",
         )
     return pa.array(names, pa.string()).dictionary_encode().take(indexes)
 
@@ -228,14 +229,16 @@ def _normalize_numbers(column: pa.ChunkedArray, field: str) -> pa.ChunkedArray:
     if column.type == pa.string():
         texts = pc.utf8_trim_whitespace(column)
         column = pc.if_else(pc.is_in(pc.utf8_lower(texts), pa.array(["", "nan"])), None, texts)
-        reject_rows(pc.invert(pc.match_substring_regex(column, _NUMBER_PATTERN)), field, summary, column, advice)
+        reject_rows(
+            pc.invert(pc.match_substring_regex(column, _NUMBER_PATTERN)), field, summary, column, option_advice=advice
+        )
     elif pa.types.is_duration(column.type):  # In seconds, because tools save the same durations in different units.
         column = pa.chunked_array([column.to_numpy() / np.timedelta64(1, "s")])
     is_number = pa.types.is_integer(column.type) or pa.types.is_floating(column.type) or is_plain_decimal(column.type)
     if not is_number and column.type not in (pa.string(), pa.null()):
-        raise InvalidEventError(None, field, f"{summary}, got a column of type {column.type}; {advice}")
+        raise InvalidEventError(None, field, f"{summary}, got a column of type {column.type}", advice)
     column = column.cast(pa.float64(), safe=False)
-    reject_rows(pc.or_(pc.less(column, 0), pc.greater(column, MAX_VALUE)), field, summary, column, advice)
+    reject_rows(pc.or_(pc.less(column, 0), pc.greater(column, MAX_VALUE)), field, summary, column, option_advice=advice)
     return pc.if_else(pc.is_nan(column), None, pc.abs(column))  # `abs` turns -0.0 into 0.0.
 
 

@@ -13,7 +13,13 @@ CONSUMER_DEFAULTS: Properties = {
     "fetch.queue.backoff.ms": 10,  # By default, fetching pauses for 1 s whenever the prefetch queue is full.
 }
 # librdkafka commits only the offsets that `store_offsets` received: periodically, before a rebalance and on close.
-CONSUMER_REQUIREMENTS: Properties = {"enable.auto.commit": True, "enable.auto.offset.store": False}
+CONSUMER_REQUIREMENTS: Properties = {
+    "enable.auto.commit": True,
+    "enable.auto.offset.store": False,
+    "enable.partition.eof": True,
+}
+# The broker's limit decides. Compression leaves room for the headers of a dead letter that was near that limit.
+PRODUCER_DEFAULTS: Properties = {"message.max.bytes": 10**9, "compression.type": "gzip"}
 PRODUCER_REQUIREMENTS: Properties = {"enable.idempotence": True}  # Implies acks=all.
 _RESERVED_NAMES = {"bootstrap.servers", "group.id", *CONSUMER_REQUIREMENTS, *PRODUCER_REQUIREMENTS}
 _RESERVED_NAMES |= {"metadata.broker.list", "auto.commit.enable", "offset.store.method"}  # Their older forms.

@@ -30,14 +30,14 @@ _EVENT_FILE_NAME = re.compile(
     r"(?i:\.(gz|bz2|zst|lz4|xz|zip|snappy|deflate|lzo))?"
 )
 _HIDDEN_NAME = re.compile(r"\..*|_[^=]*", re.DOTALL)  # As in Spark, `_day=1` is a partition.
-_S3_URL = re.compile(r"(s3://[^/?]*)(.*?)(\?(?:region|scheme|endpoint_override|allow_\w+|tls_\w+)=.*)?", re.DOTALL)
+S3_URL = re.compile(r"(s3://[^/?]*)(.*?)(\?(?:region|scheme|endpoint_override|allow_\w+|tls_\w+)=.*)?", re.DOTALL)
 _TABLE_LIBRARIES = {DELTA: ("deltalake", "delta"), ICEBERG: ("pyiceberg", "iceberg")}  # The module and its extra.
 
 
 def list_files(location: str | os.PathLike[str], trees: dict[str, DirectoryTree] | None = None) -> list[StoredInput]:
     """Return the picklable inputs at `location`. Calls that share `trees` list each directory once."""
     filesystem, path = resolve_location(os.fspath(location))
-    url = _S3_URL.fullmatch(os.fspath(location))
+    url = S3_URL.fullmatch(os.fspath(location))
     query = (url[3] or "")[1:] if url else ""
     tree = ({} if trees is None else trees).setdefault(f"{filesystem.type_name}?{query}", DirectoryTree(filesystem))
     matches = _find_matches(tree, path)
@@ -123,7 +123,7 @@ def _pad_numbers(path: str) -> str:
 
 
 def resolve_location(location: str) -> tuple[fs.FileSystem, str]:
-    if url := _S3_URL.fullmatch(location):  # `from_uri` would decode each % of the key, and split it at a ?.
+    if url := S3_URL.fullmatch(location):  # `from_uri` would decode each % of the key, and split it at a ?.
         filesystem, bucket = fs.FileSystem.from_uri(url[1] + (url[3] or ""))
         path = bucket + url[2].rstrip("/")
         is_encoded = (
