@@ -1,68 +1,122 @@
 import asyncio
+import pickle
+import socket
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
-from coengage.build.executor import RowFiles, encode_output
-from coengage.build.executors.file_exchange import FileExchange
+from coengage.build.executor import RowFiles
+from coengage.build.executors.file_exchange import UnreadableFileError
 from coengage.build.executors.remote_store import RemoteStore
-from coengage.config import Config, parse_config
+from coengage.build.executors.transfer_queue import TransferQueue
+from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
 from coengage.core.row_gather import copy_rows
-from coengage.core.rows import Rows
-from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
-from coengage.transport.files.store import FileStore
+from coengage.transport.transfers.protocol import PORT_OFFSET
+from tests.support.transfers import open_exchange, start_holder, write_row_file
+
+ROWS = [b"first", b"second"]
+ARRAYS = {"number": np.array([7])}
+OWN_ADDRESS = "127.0.0.1:1"  # Nothing connects to it.
+
+
+@pytest.fixture
+async def holder(tmp_path, first_port):
+    async with start_holder(tmp_path / "holder", first_port) as holder:
+        yield holder
+
+
+@pytest.fixture
+def silent_address(first_port):
+    """A worker that accepts connections, but never answers."""
+    with socket.create_server(("127.0.0.1", first_port + 4 + PORT_OFFSET)):
+        yield f"127.0.0.1:{first_port + 4}"
+
+
+async def read_second_row(store, file):
+    rows = await asyncio.to_thread(store.read_rows, RowFiles([file]), np.array([1]), np.array([1]))
+    return copy_rows(rows).get_row(0)
 
 
 @pytest.mark.parametrize("missing_bytes", [0, 1])
-async def test_row_files_are_cached_only_within_the_limit(tmp_path, first_port, missing_bytes):
-    config = parse_config({"node": {"port": first_port}})
-    file, chunks = encode_output("build", "rows", Rows.from_buffers([b"first", b"second"])._asdict())
-    file = replace(file, addresses=(config.node.address,))
-    async with FileClient(Config()) as client:
-        exchange = FileExchange(client, FileStore(tmp_path / "reader", 0, {}), None, file.size - missing_bytes)
+async def test_row_files_are_cached_only_within_the_limit(tmp_path, holder, missing_bytes):
+    address, disk = holder
+    file = write_row_file([disk], "rows", ROWS, [address])
+    async with open_exchange(tmp_path / "reader", [address], cache_limit=file.size - missing_bytes) as exchange:
         store = RemoteStore(exchange, "build")
-        async with FileService(config, tmp_path / "holder"):
-            await client.put(config.node.address, file, chunks, sync=False)
-            await asyncio.to_thread(store.cache_files, [file])
-
-        read = asyncio.to_thread(store.read_rows, RowFiles([file]), np.array([1]), np.array([1]))
+        await asyncio.to_thread(store.cache_files, [file])
+        disk.delete([file.name])
         if missing_bytes:
-            with pytest.raises(UnavailableError):
-                await read
+            with pytest.raises(UnreadableFileError):
+                await read_second_row(store, file)
         else:
-            assert copy_rows(await read).get_row(0) == b"second"
-            await asyncio.to_thread(store.cache_files, [file])  # The holder has stopped, so a download would fail.
+            assert await read_second_row(store, file) == b"second"
+            await asyncio.to_thread(store.cache_files, [file])  # A second download would fail.
             assert store.network_bytes == file.size
 
 
-async def test_rows_of_interleaved_local_and_remote_files_keep_their_order(tmp_path, first_port):
-    config, own_address = parse_config({"node": {"port": first_port}}), f"127.0.0.1:{first_port + 1}"
-    holder_lists = [(config.node.address,), (own_address, config.node.address), (config.node.address, own_address)]
-    async with FileClient(Config()) as client, FileService(config, tmp_path / "holder"):
-        store, files = RemoteStore(FileExchange(client, FileStore(tmp_path / "own", 0, {}), own_address), "build"), []
-        for index, addresses in enumerate(holder_lists * 4):
-            rows = Rows.from_buffers([f"{index}-{row}".encode() for row in range(4)])
-            file, chunks = encode_output("build", f"rows/{index}", rows._asdict())
-            files.append(replace(file, addresses=addresses))
-            await client.put(config.node.address, file, chunks, sync=False)
-            if own_address in addresses and index != 5:  # The missing copy must be downloaded.
-                store.exchange.disk.write(file.name, chunks, sync=False)
-        row_counts = np.arange(12) % 4
+async def test_worker_caches_the_files_that_fit(tmp_path, holder):
+    files = [write_row_file([holder[1]], f"rows/{index}", ROWS, [holder[0]]) for index in range(5)]
+    async with open_exchange(tmp_path / "reader", [holder[0]], cache_limit=4 * files[0].size - 1) as exchange:
+        await asyncio.to_thread(RemoteStore(exchange, "build").cache_files, files)
+    assert len(exchange.cached_names) == 3 and exchange.disk.list_files().keys() == exchange.cached_names
+
+
+async def test_rows_of_interleaved_local_and_remote_files_keep_their_order(tmp_path, holder):
+    (address, disk), files = holder, []
+    async with open_exchange(tmp_path / "own", [address], OWN_ADDRESS) as exchange:
+        for index, addresses in enumerate([(address,), (OWN_ADDRESS, address), (address, OWN_ADDRESS)] * 4):
+            is_local = OWN_ADDRESS in addresses and index != 5  # The missing copy must be downloaded.
+            rows = [f"{index}-{row}".encode() for row in range(4)]
+            files.append(write_row_file([disk] + [exchange.disk] * is_local, f"rows/{index}", rows, addresses))
+        row_counts, store = np.arange(12) % 4, RemoteStore(exchange, "build")
         selection = [(index, 3 - row) for index, count in enumerate(row_counts) for row in range(count)]
         ranges = await asyncio.to_thread(store.read_rows, RowFiles(files), row_counts, np.array(selection)[:, 1])
     assert copy_rows(ranges).to_arrow().to_pylist() == [f"{index}-{row}".encode() for index, row in selection]
 
 
-async def test_worker_caches_the_files_that_fit(tmp_path, first_port):
-    config, files = parse_config({"node": {"port": first_port}}), []
-    async with FileClient(Config()) as client, FileService(config, tmp_path / "holder"):
-        for index in range(5):
-            file, chunks = encode_output("build", f"rows/{index}", Rows.from_buffers([b"row"])._asdict())
-            await client.put(config.node.address, file, chunks, sync=False)
-            files.append(replace(file, addresses=(config.node.address,)))
-        exchange = FileExchange(client, FileStore(tmp_path / "reader", 0, {}), None, 4 * file.size - 1)
-        await asyncio.to_thread(RemoteStore(exchange, "build").cache_files, files)
-    assert len(exchange.cached_names) == 3 and exchange.disk.list_files().keys() == exchange.cached_names
+async def test_download_and_row_read_leave_a_silent_worker(tmp_path, holder, silent_address):
+    addresses = silent_address, holder[0]
+    file = write_row_file([holder[1]], "rows", ROWS, addresses)
+    async with open_exchange(tmp_path / "reader", addresses, reads=TransferQueue(hedge_delay=0.2)) as exchange:
+        store = RemoteStore(exchange, "build")
+        assert (await asyncio.to_thread(store.read_arrays, file))["data"].tobytes() == b"firstsecond"
+        assert await read_second_row(store, file) == b"second"
+
+
+async def test_file_that_the_workers_lack_is_downloaded_from_a_server(tmp_path, holder, first_port):
+    config = parse_config({"node": {"port": first_port + 4}})
+    async with FileService(config, tmp_path / "server") as server, open_exchange(tmp_path, [holder[0]]) as exchange:
+        file = write_row_file([server.store], "rows", ROWS, [holder[0], config.node.address])
+        await exchange.download_file(file)
+        assert exchange.disk.open_rows(file.name, file.checksum).get_row(0) == b"first"
+        with pytest.raises(UnreadableFileError):
+            await exchange.download_file(replace(file, name="build/missing"))
+
+
+async def test_result_names_the_second_copies(tmp_path, holder, silent_address):
+    address, disk = holder
+    async with open_exchange(tmp_path / "own", [silent_address, address], OWN_ADDRESS) as exchange:
+        store = RemoteStore(exchange, "build")
+        files = [await asyncio.to_thread(store.write_arrays, f"numbers/{index}", ARRAYS) for index in range(8)]
+        result = pickle.loads(await asyncio.to_thread(store.pickle_result, {"files": files}))
+    assert result["files"] == [replace(file, addresses=(OWN_ADDRESS, address)) for file in files]
+    assert list(store.files.values()) == result["files"] and disk.list_files() == exchange.disk.list_files()
+
+
+async def test_file_keeps_one_copy_once_the_only_peer_is_unresponsive(tmp_path, silent_address):
+    async with open_exchange(tmp_path, [silent_address], OWN_ADDRESS) as exchange:
+        store = RemoteStore(exchange, "build")
+        file = await asyncio.to_thread(store.write_arrays, "number", ARRAYS)
+        asyncio.get_running_loop().call_later(0.1, exchange.set_peers, [], [])
+        assert pickle.loads(await asyncio.to_thread(store.pickle_result, file)).addresses == (OWN_ADDRESS,)
+
+
+async def test_cancellation_ends_a_pending_transfer(tmp_path, silent_address):
+    async with open_exchange(tmp_path, [silent_address]) as exchange:
+        store = RemoteStore(exchange, "build")
+        asyncio.get_running_loop().call_later(0.1, store.cancellation.set_result, None)
+        with pytest.raises(UnavailableError, match="stage has ended"):
+            await read_second_row(store, write_row_file([], "rows", ROWS, [silent_address]))

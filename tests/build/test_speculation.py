@@ -55,15 +55,6 @@ def test_second_release_needs_more_timely_attempts():
         assert "a" in quarantine.select_healthy("abc")
 
 
-def test_worker_is_quarantined_if_a_third_of_the_workers_wait_for_it_and_it_sends_little():
-    quarantine = Quarantine()
-    quarantine.observe_reports([{"a": 0.03}] * 2 + [{}] * 7)
-    quarantine.observe_reports([{"a": 0.1}] * 8 + [{}])
-    assert len(quarantine.select_healthy("abcdefghi")) == 9
-    quarantine.observe_reports([{"a": 0.03}] * 3 + [{}] * 6)
-    assert quarantine.select_healthy("abcdefghi") == list("bcdefghi")
-
-
 def test_quarantine_takes_only_the_most_suspected_minority():
     quarantine = Quarantine()
     for worker in "abbc":

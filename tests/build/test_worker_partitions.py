@@ -14,6 +14,9 @@ from coengage.roles.worker import node
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
 from coengage.transport.hedging import PeerError
+from coengage.transport.peer_transport import PeerTransport
+from coengage.transport.transfers import client as transfer_client
+from coengage.transport.transfers.protocol import PORT_OFFSET
 from tests.support.publication_cluster import cancel_task, create_node_config
 
 
@@ -63,11 +66,22 @@ async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd,
             raise PeerError(f"{address} is unreachable")
         return original_request(client, method, address, *arguments, **options)
 
+    def connect_transfer(connection, transport, host, port):
+        if {transport.own_address, f"{host}:{port - PORT_OFFSET}"} == separated_workers:
+            raise ConnectionRefusedError
+        original_connect(connection, transport, host, port)
+
+    def create_transport(config):
+        transport = PeerTransport(config)
+        transport.own_address = config.node.address
+        return transport
+
     async def run_build(build_id):
         await scheduler.wait_for_workers()
         return await DaskExecutor(scheduler, build_id, lambda _: None).run_build(run_shuffle)
 
     names, original_request = ("controller", "server", "first", "second"), FileClient._request
+    original_connect = transfer_client.Connection.connect
     controller, server, *workers = (
         create_node_config(etcd_config, tmp_path, name, first_port + 10 * index) for index, name in enumerate(names)
     )
@@ -75,6 +89,8 @@ async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd,
     faulty_worker = max(separated_workers)  # Without the server, a tie removes the lowest address.
     separated_from_server = {faulty_worker, server.node.address}
     monkeypatch.setattr(FileClient, "_request", send_request)
+    monkeypatch.setattr(transfer_client.Connection, "connect", connect_transfer)
+    monkeypatch.setattr(transfer_client, "PeerTransport", create_transport)
     monkeypatch.setattr(node, "_configure_allocators", lambda _: None)
     monkeypatch.setattr(node.gc, "freeze", lambda: None)
     monkeypatch.setattr(node.LogCut, "process_config", None)

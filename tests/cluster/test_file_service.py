@@ -8,15 +8,11 @@ import numpy as np
 import pytest
 
 from coengage.config import Config, parse_config
-from coengage.core.array_file import encode_arrays
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import describe_file
-from coengage.core.row_gather import copy_rows
-from coengage.core.rows import Rows
 from coengage.transport.files.client import FileClient, MissingFileError
 from coengage.transport.files.service import FileService
 from coengage.transport.files.store import FileStore
-from tests.support.row_queries import create_row_request
 
 
 @pytest.fixture
@@ -54,22 +50,6 @@ async def test_round_trip(client, stores, tmp_path, size):
     assert await client.read_ranges([(file, size // 2, size), (file, 0, 0)]) == [content[size // 2 :], b""]
 
 
-async def test_row_multi_get_matches_the_source_rows(client, stores):
-    generator = np.random.default_rng(0)
-    requests, expected = [], []
-    for file_index, row_count in enumerate([300_000, 0, 3]):
-        buffers = [generator.bytes(length) for length in generator.integers(0, 60, 500)]
-        chunks = encode_arrays(Rows.from_buffers(buffers)._asdict())
-        file = await put_copies(client, list(stores)[file_index // 2 :], f"rows-{file_index}", chunks)
-        indexes = generator.integers(0, len(buffers), row_count)
-        requests.append(create_row_request(file, indexes))
-        expected.append([buffers[index] for index in indexes])
-    assert [copy_rows(rows).to_arrow().to_pylist() for rows in await client.read_rows(requests)] == expected
-    assert copy_rows((await client.read_rows(requests[1:2]))[0]).row_count == 0
-    with pytest.raises(UnavailableError, match="row index 500"):
-        await client.read_rows([create_row_request(file, [500])])
-
-
 async def test_put_with_a_wrong_checksum_stores_nothing(client, stores, tmp_path):
     with pytest.raises(UnavailableError, match="checksum"):
         await client.put(next(iter(stores)), describe_file("file", [b"right"]), [b"wrong"], sync=False)
@@ -77,10 +57,10 @@ async def test_put_with_a_wrong_checksum_stores_nothing(client, stores, tmp_path
 
 
 async def test_corrupt_copy_is_never_returned_and_can_be_repaired(client, stores, tmp_path):
-    content = b"".join(encode_arrays(Rows.from_buffers([b"right"])._asdict()))
+    content = b"right"
     file = await put_copies(client, stores, "file", [content])
     corrupt_address = file.addresses[0]
-    stores[corrupt_address].get_path("file").write_bytes(content.replace(b"right", b"wrong"))
+    stores[corrupt_address].get_path("file").write_bytes(b"wrong")
 
     def verify_range(_, data):
         if data != content:
@@ -89,13 +69,11 @@ async def test_corrupt_copy_is_never_returned_and_can_be_repaired(client, stores
     # Each new client tries the corrupt copy first.
     async with FileClient(Config()) as reader:
         assert await reader.get(file) == content
-    async with FileClient(Config()) as reader:
-        assert copy_rows((await reader.read_rows([create_row_request(file, [0])]))[0]).get_row(0) == b"right"
     assert not await client.verify(corrupt_address, file)
     await client.replicate(corrupt_address, file)
     assert await client.verify(corrupt_address, file)
     # This comes last, because a CorruptFileError from `verify_range` starts a repair in the background.
-    stores[corrupt_address].get_path("file").write_bytes(content.replace(b"right", b"wrong"))
+    stores[corrupt_address].get_path("file").write_bytes(b"wrong")
     async with FileClient(Config()) as reader:
         assert await reader.read_ranges([(file, 0, file.size)], verify_range) == [content]
 

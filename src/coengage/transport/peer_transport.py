@@ -5,7 +5,6 @@ TCP. The connecting side must send first.
 """
 
 import asyncio
-import functools
 import hashlib
 import hmac
 import secrets
@@ -44,16 +43,58 @@ def _check_message(received: bytes, expected: bytes) -> None:
         raise PermissionError("the nodes have different secrets")
 
 
-class _Handshake(asyncio.Protocol):
-    """Runs one side of the exchange, then passes the transport to the application's protocol."""
+class Challenge:
+    """One side of the handshake, without I/O. Without `key`, signatures prove nothing."""
 
-    def __init__(self, key: bytes | None, factory: Callable[[], Any], *, is_server: bool, needs_id: bool) -> None:
-        """Without `key`, signatures prove nothing. With `needs_id`, a peer without a cluster ID is refused."""
-        self._key, self._factory, self._needs_id = key, factory, needs_id
-        self._exchange = self._run_server_exchange() if is_server else self._run_client_exchange()
-        self._server_address_name = "sockname" if is_server else "peername"
-        self._buffer = b""
+    def __init__(self, key: bytes | None, *, is_server: bool, needs_id: bool) -> None:
+        """With `needs_id`, a peer without a cluster ID is refused."""
+        self._key, self.is_server, self._needs_id = key, is_server, needs_id
         self.peer_identity: ClusterIdentity | None = None  # Set once the peer is authenticated.
+
+    def start_exchange(self, write: Callable[[bytes], object], server_address: object) -> _Exchange:
+        """The exchange raises PermissionError if the peer is refused."""
+        self._write, self._server_address = write, server_address
+        return self._run_server_exchange() if self.is_server else self._run_client_exchange()
+
+    def _run_client_exchange(self) -> _Exchange:
+        self._write(client_hello := create_hello())
+        reply = yield _HELLO.size + _SIGNATURE_SIZE
+        transcript = client_hello + reply[: _HELLO.size]
+        _check_message(reply[_HELLO.size :], self._compute_signature("server", transcript))
+        self._check_identity(reply)
+        self._write(self._compute_signature("client", transcript))
+        _check_message((yield len(_GREETING)), _GREETING)
+
+    def _run_server_exchange(self) -> _Exchange:
+        client_hello = yield _HELLO.size
+        _check_message(client_hello[: len(_GREETING)], _GREETING)
+        server_hello = create_hello()
+        transcript = client_hello + server_hello
+        self._write(server_hello + self._compute_signature("server", transcript))
+        _check_message((yield _SIGNATURE_SIZE), self._compute_signature("client", transcript))
+        self._check_identity(client_hello)
+        self._write(_GREETING)
+
+    def _compute_signature(self, side: str, transcript: bytes) -> bytes:
+        if self._key is None:
+            return bytes(_SIGNATURE_SIZE)
+        # The server's address prevents a process on another port from relaying the handshake.
+        return hmac.digest(self._key, f"{side} {self._server_address} ".encode() + transcript, "sha256")
+
+    def _check_identity(self, hello: bytes) -> None:
+        own_identity, self.peer_identity = process_membership.identity, _decode_identity(hello)
+        if own_identity.conflicts_with(self.peer_identity):
+            raise PermissionError(f"the peer belongs to another cluster: {self.peer_identity}, expected {own_identity}")
+        if self._needs_id and not self.peer_identity.cluster_id:
+            raise PermissionError("the peer has not joined a cluster yet")
+
+
+class _Handshake(asyncio.Protocol):
+    """Runs a challenge, then passes the transport to the application's protocol."""
+
+    def __init__(self, challenge: Challenge, factory: Callable[[], Any]) -> None:
+        self.challenge, self._factory = challenge, factory
+        self._buffer = b""
         self.failure_cause = "the peer closed the connection or did not answer"
         # The application's protocol, or None if the handshake failed.
         self.result: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
@@ -61,6 +102,8 @@ class _Handshake(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self._transport.abort)
+        server_address = transport.get_extra_info("sockname" if self.challenge.is_server else "peername")
+        self._exchange = self.challenge.start_exchange(self._transport.write, server_address)
         self._expected_size = next(self._exchange)
 
     def data_received(self, data: bytes) -> None:
@@ -82,39 +125,6 @@ class _Handshake(asyncio.Protocol):
         if not self.result.done():
             self.result.set_result(None)
 
-    def _run_client_exchange(self) -> _Exchange:
-        self._transport.write(client_hello := create_hello())
-        reply = yield _HELLO.size + _SIGNATURE_SIZE
-        transcript = client_hello + reply[: _HELLO.size]
-        _check_message(reply[_HELLO.size :], self._compute_signature("server", transcript))
-        self._check_identity(reply)
-        self._transport.write(self._compute_signature("client", transcript))
-        _check_message((yield len(_GREETING)), _GREETING)
-
-    def _run_server_exchange(self) -> _Exchange:
-        client_hello = yield _HELLO.size
-        _check_message(client_hello[: len(_GREETING)], _GREETING)
-        server_hello = create_hello()
-        transcript = client_hello + server_hello
-        self._transport.write(server_hello + self._compute_signature("server", transcript))
-        _check_message((yield _SIGNATURE_SIZE), self._compute_signature("client", transcript))
-        self._check_identity(client_hello)
-        self._transport.write(_GREETING)
-
-    def _compute_signature(self, side: str, transcript: bytes) -> bytes:
-        if self._key is None:
-            return bytes(_SIGNATURE_SIZE)
-        # The server's address prevents a process on another port from relaying the handshake.
-        server_address = self._transport.get_extra_info(self._server_address_name)
-        return hmac.digest(self._key, f"{side} {server_address} ".encode() + transcript, "sha256")
-
-    def _check_identity(self, hello: bytes) -> None:
-        own_identity, self.peer_identity = process_membership.identity, _decode_identity(hello)
-        if own_identity.conflicts_with(self.peer_identity):
-            raise PermissionError(f"the peer belongs to another cluster: {self.peer_identity}, expected {own_identity}")
-        if self._needs_id and not self.peer_identity.cluster_id:
-            raise PermissionError("the peer has not joined a cluster yet")
-
     def _switch_protocol(self) -> None:
         self._timer.cancel()
         protocol = self._factory()
@@ -130,13 +140,19 @@ class PeerTransport:
 
     def __init__(self, config: Config) -> None:
         self._storage_nodes = config.cluster.storage_nodes
-        self._key = self._client_context = self._server_context = None
+        self._key = self.client_context = self.server_context = None
         files = get_tls_files(config)
         if files and config.security.encrypt_data:
-            self._client_context = create_tls_context(files, is_server=False)
-            self._server_context = create_tls_context(files, is_server=True)
+            self.client_context = create_tls_context(files, is_server=False)
+            self.server_context = create_tls_context(files, is_server=True)
         elif files:
             self._key = hashlib.sha256(_GREETING + b"".join(files.key.read_bytes().split())).digest()
+
+    def create_challenge(self, server_address: str | None) -> Challenge:
+        """Return the side that connects to `server_address`, or the accepting side if that is None."""
+        # An empty storage node must be reachable before a quorum exists from which it can learn the ID.
+        needs_id = bool(process_membership.identity.cluster_id) and server_address not in (None, *self._storage_nodes)
+        return Challenge(self._key, is_server=server_address is None, needs_id=needs_id)
 
     async def connect(
         self, protocol_factory: Callable[[], ApplicationProtocol], host: str, port: int
@@ -155,27 +171,25 @@ class PeerTransport:
         except OSError:
             return None
         transport.abort()
-        return handshake.peer_identity
+        return handshake.challenge.peer_identity
 
     async def listen(self, protocol_factory: _ProtocolFactory, sock: socket.socket) -> asyncio.Server:
         return await asyncio.get_running_loop().create_server(
-            self._wrap_server_factory(protocol_factory), sock=sock, ssl=self._server_context, backlog=4096
+            self._wrap_server_factory(protocol_factory), sock=sock, ssl=self.server_context, backlog=4096
         )
 
     async def accept(self, protocol_factory: _ProtocolFactory, sock: socket.socket) -> None:
         """Serve a connection that the caller has accepted."""
         await asyncio.get_running_loop().connect_accepted_socket(
-            self._wrap_server_factory(protocol_factory), sock, ssl=self._server_context
+            self._wrap_server_factory(protocol_factory), sock, ssl=self.server_context
         )
 
     async def _run_handshake(
         self, protocol_factory: _ProtocolFactory, host: str, port: int
     ) -> tuple[asyncio.Transport, _Handshake]:
-        # An empty storage node must be reachable before a quorum exists from which it can learn the ID.
-        needs_id = bool(process_membership.identity.cluster_id) and f"{host}:{port}" not in self._storage_nodes
-        handshake = _Handshake(self._key, protocol_factory, is_server=False, needs_id=needs_id)
+        handshake = _Handshake(self.create_challenge(f"{host}:{port}"), protocol_factory)
         transport, _ = await asyncio.get_running_loop().create_connection(
-            lambda: handshake, host, port, family=socket.AF_INET, ssl=self._client_context
+            lambda: handshake, host, port, family=socket.AF_INET, ssl=self.client_context
         )
         try:
             await handshake.result
@@ -185,4 +199,4 @@ class PeerTransport:
         return transport, handshake
 
     def _wrap_server_factory(self, protocol_factory: _ProtocolFactory) -> _ProtocolFactory:
-        return functools.partial(_Handshake, self._key, protocol_factory, is_server=True, needs_id=False)
+        return lambda: _Handshake(self.create_challenge(None), protocol_factory)

@@ -21,6 +21,10 @@ _POLL_INTERVAL = 0.001
 _AVERAGING_SECONDS = 3.0
 
 
+def read_unacknowledged_bytes(socket_descriptor: int) -> int:
+    return int.from_bytes(fcntl.ioctl(socket_descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+
+
 class ByteRate:
     """An exponentially weighted average of bytes per second."""
 
@@ -42,8 +46,8 @@ class _Transfer:
     def is_acknowledged(self, position: int) -> bool:
         if self.transport.is_closing():
             return True
-        queue_size = fcntl.ioctl(self.transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
-        queued_bytes = self.transport.get_write_buffer_size() + int.from_bytes(queue_size, sys.byteorder)
+        descriptor = self.transport.get_extra_info("socket").fileno()
+        queued_bytes = self.transport.get_write_buffer_size() + read_unacknowledged_bytes(descriptor)
         return self.position - queued_bytes >= position - _DELAYED_ACK_BYTES
 
 

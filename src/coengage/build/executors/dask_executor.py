@@ -174,11 +174,8 @@ class DaskExecutor:
     def _start_attempts(self, run: _StageRun, free_threads: Mapping[str, int]) -> None:
         now, running = time.monotonic(), run.running.values()
         self._quarantine.observe_attempts(running, run.durations, now)
-        reports = self._scheduler.get_metric("slow_peers")
-        busy_workers = {attempt.worker for attempt in self._scheduler.attempts.values()}
-        self._quarantine.observe_reports([reports[worker] for worker in busy_workers & reports.keys()])
         healthy = self._quarantine.select_healthy(free_threads)
-        if excluded := self.store.exchange.peers.healthy.difference(healthy):
+        if excluded := self.store.exchange.healthy_peers.difference(healthy):
             logger.info("avoiding slow or unresponsive workers", stage=run.progress.name, workers=sorted(excluded))
         self._scheduler.announce_peers(healthy)
         self._home_workers = self._home_workers or sorted(free_threads)

@@ -30,6 +30,7 @@ from coengage.publication.records import PublicationState
 from coengage.publication.store import PUBLICATION_KEY, decode_optional
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.store import FileStore
+from coengage.transport.transfers.client import TransferClient
 
 POLL_INTERVAL = 0.1
 _MISSED_HEARTBEATS = 3  # After these, a worker's tasks are duplicated and it gets no new ones.
@@ -128,9 +129,9 @@ class BuildScheduler:
 
     def announce_peers(self, healthy: Collection[str]) -> None:
         """Send the sets of responsive and of healthy workers to the workers that lack the current ones."""
-        workers, peers = self.get_responsive_workers(), self.exchange.peers
-        if (peers.responsive, peers.healthy) != (frozenset(workers), frozenset(healthy)):
-            peers.set_peers(workers, healthy)
+        workers, exchange = self.get_responsive_workers(), self.exchange
+        if (exchange.responsive_peers, exchange.healthy_peers) != (frozenset(workers), frozenset(healthy)):
+            exchange.set_peers(workers, healthy)
             self._peer_recipients.clear()
         for worker in set(workers.values()) - self._peer_recipients:
             self._send_message(worker, "set_peers", responsive=list(workers), healthy=list(healthy))
@@ -236,8 +237,8 @@ async def start_scheduler(config: Config, etcd: EtcdClient, files: FileClient) -
         _run_dask_scheduler(Scheduler(**options)) as scheduler,
         Client(scheduler.address, security=options["security"], asynchronous=True, set_as_default=False) as client,
     ):
-        build_scheduler = BuildScheduler(
-            scheduler, client, etcd, FileExchange(files, disk, None), config.serving.shards
-        )
-        await build_scheduler.announce_address()
-        yield build_scheduler
+        with contextlib.closing(TransferClient(config)) as transfers:
+            exchange = FileExchange(files, transfers, disk, None)
+            build_scheduler = BuildScheduler(scheduler, client, etcd, exchange, config.serving.shards)
+            await build_scheduler.announce_address()
+            yield build_scheduler

@@ -63,7 +63,10 @@ def execute_task(stage_id: str, index: int, build_id: str, stage_digest: str | N
         start_time, start_cpu_time = time.monotonic(), time.thread_time()
         task, inputs = stage.function_and_inputs
         store = RemoteStore(context.exchange, build_id, cancellation)
-        result = pickle.dumps(task(store, inputs, index))
+        try:
+            result = store.pickle_result(task(store, inputs, index))
+        finally:
+            store.cancel_uploads()
         seconds, cpu_seconds = time.monotonic() - start_time, time.thread_time() - start_cpu_time
         return TaskOutcome(result, seconds, cpu_seconds, store.network_bytes, store.files)
 

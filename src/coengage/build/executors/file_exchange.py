@@ -1,33 +1,37 @@
 """Transfers of build files between workers. They avoid the workers that are not healthy."""
 
 import asyncio
-import contextlib
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+import random
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
 from weakref import WeakKeyDictionary
 
-from coengage.build.executor import Result, RowFiles
-from coengage.build.executors.file_groups import FileGroups
-from coengage.build.executors.peer_monitor import PeerMonitor
+import xxhash
+
+from coengage.build.executor import RowFiles
+from coengage.build.executors.file_groups import FileGroups, GroupRequest
+from coengage.build.executors.transfer_queue import POLL_INTERVAL, Transfer, TransferQueue
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
 from coengage.core.tasks import get_path_lock, map_concurrently
 from coengage.transport.files.client import FileClient
-from coengage.transport.files.protocol import RowQuery
 from coengage.transport.files.store import FileStore
 from coengage.transport.hedging import PeerError
+from coengage.transport.transfers.client import Meter, TransferClient
 
-_HEDGE_DELAY = 1.0
-_MIN_BYTES_PER_SECOND = 30e6  # A slower upload is hedged to another worker.
+_UPLOAD_CANDIDATE_COUNT = 4
 _DELETE_TIMEOUT = 10.0
-_CONCURRENT_DOWNLOADS = 8
+_CONCURRENT_DOWNLOADS = 32
 
 
 class UnreadableFileError(UnavailableError):
     """No holder of a build file returned it."""
+
+
+def _get_host(address: str) -> str:
+    return address.rpartition(":")[0]
 
 
 @dataclass
@@ -35,66 +39,56 @@ class FileExchange:
     """One process's access to build files. Its methods run on `loop`."""
 
     client: FileClient
+    transfers: TransferClient
     disk: FileStore
     address: str | None  # Of the file service that serves `disk`, if any.
     cache_limit: int = 0  # Bytes of row files that this worker may copy, instead of fetching their rows.
     cached_names: set[str] = field(default_factory=set)
     file_groups: WeakKeyDictionary[RowFiles, FileGroups] = field(default_factory=WeakKeyDictionary)
-    peers: PeerMonitor = field(default_factory=PeerMonitor)
+    responsive_peers: frozenset[str] = frozenset()
+    healthy_peers: frozenset[str] = frozenset()  # Responsive, and not quarantined.
+    reads: TransferQueue = field(default_factory=TransferQueue)
+    uploads: TransferQueue = field(default_factory=TransferQueue)
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
 
-    async def upload_copies(
-        self, file: FileReference, chunks: Sequence[Buffer], peers: Sequence[str], count: int
-    ) -> list[str]:
-        """Return the first `count` of `peers` that stored the file, or fewer if all others failed."""
+    def set_peers(self, responsive: Collection[str], healthy: Collection[str]) -> None:
+        """Apply the controller's decision. Pending transfers leave the peers that are no longer healthy."""
+        self.responsive_peers = frozenset(responsive)
+        self.healthy_peers = self.reads.healthy = self.uploads.healthy = frozenset(healthy)
 
-        async def upload_copy(peer: str) -> None:
-            async with self.peers.track_request(peer, is_read=False):
-                await self.client.put(peer, file, chunks, sync=False)
-
-        remaining_peers = list(peers)
-        uploads: dict[asyncio.Task[None], str] = {}
-        holders: list[str] = []
-        try:
-            while len(holders) < count and (remaining_peers or uploads):
-                if remaining_peers:
-                    peer = remaining_peers.pop(0)
-                    uploads[asyncio.create_task(upload_copy(peer))] = peer
-                timeout = _HEDGE_DELAY + file.size / _MIN_BYTES_PER_SECOND
-                finished, _ = await asyncio.wait(uploads, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-                for upload in finished:
-                    peer = uploads.pop(upload)
-                    if upload.exception() is None:
-                        holders.append(peer)
-        finally:
-            for upload in uploads:
-                upload.cancel()
-        return holders
+    async def add_copies(self, file: FileReference, chunks: Sequence[Buffer], copy_count: int) -> FileReference:
+        """Return `file` with `copy_count` addresses, on different hosts if possible. It has fewer if peers fail."""
+        failed_peers: set[str] = set()
+        while len(file.addresses) < copy_count and (peers := self.healthy_peers - {*failed_peers, *file.addresses}):
+            hosts = set(map(_get_host, file.addresses))
+            candidates = [peer for peer in peers if _get_host(peer) not in hosts] or list(peers)
+            # Rendezvous hashing spreads the copies.
+            candidates.sort(key=lambda peer: xxhash.xxh3_64_intdigest((peer + file.name).encode()))
+            del candidates[_UPLOAD_CANDIDATE_COUNT:]
+            try:
+                file = replace(file, addresses=(*file.addresses, await self._upload_copy(file, chunks, candidates)))
+            except PeerError:
+                failed_peers.update(candidates)
+        return file
 
     async def download_file(self, file: FileReference) -> None:
         """Download `file` once for all concurrent callers."""
-        path = self.disk.get_path(file.name)
-        lock = get_path_lock(path)
+        lock = get_path_lock(path := self.disk.get_path(file.name))
         has_waited = lock.locked()
         async with lock:
             if not (has_waited and path.exists()):
-                await self._read_files([file], lambda files: self.client.download(files[0], path, sync=False))
+                await self._download_file(file)
 
-    async def read_rows(self, requests: Sequence[tuple[FileReference, RowQuery]]) -> list[RowRanges]:
-        """Like `FileClient.read_rows`, with one request per peer."""
-        groups, rows = defaultdict(list), dict[int, RowRanges]()
-        for index, (file, _) in enumerate(requests):
-            groups[next(filter(self.peers.healthy.__contains__, file.addresses), None)].append(index)
-
-        async def read_group(indexes: list[int]) -> None:
-            files, queries = zip(*(requests[index] for index in indexes), strict=True)
-            parts = await self._read_files(
-                files, lambda files: self.client.read_rows(list(zip(files, queries, strict=True)))
-            )
-            rows.update(zip(indexes, parts, strict=True))
-
-        await map_concurrently(read_group, list(groups.values()), len(groups))
-        return [rows[index] for index in range(len(requests))]
+    async def read_rows(self, requests: Sequence[GroupRequest]) -> list[RowRanges]:
+        transfers = [
+            Transfer(self.transfers.read_rows, request.query, request.addresses, request.size, is_batched=True)
+            for request in requests
+        ]
+        try:
+            await self.reads.run_transfers(random.sample(transfers, len(transfers)))  # Spreads the peers' load.
+        except PeerError as error:
+            raise UnreadableFileError(str(error)) from error
+        return [transfer.result.result() for transfer in transfers]
 
     async def cache_files(self, files: Sequence[FileReference]) -> None:
         """Replace the cached set by `files`."""
@@ -109,29 +103,42 @@ class FileExchange:
 
     async def delete_files(self, names: Sequence[str]) -> None:
         """Delete on the peers that answer in time. The controller's cleanup covers the others."""
-        peers = self.peers.responsive
+        peers = self.responsive_peers
         deletions = (asyncio.wait_for(self.client.delete(peer, names), _DELETE_TIMEOUT) for peer in peers)
         await asyncio.gather(*deletions, return_exceptions=True)
 
-    async def _read_files(
-        self, files: Sequence[FileReference], read: Callable[[Sequence[FileReference]], Awaitable[Result]]
-    ) -> Result:
-        """Call `read` with the healthy holders of `files`, again if the set of healthy peers changes, then with all."""
-        healthy = None
-        while healthy != self.peers.healthy:
-            healthy = self.peers.healthy
-            healthy_files = [_select_holders(file, healthy) for file in files]
-            with contextlib.suppress(PeerError):
-                async with self.peers.track_request(healthy_files[0].addresses[0], is_read=True):
-                    return await read(healthy_files)
+    async def _upload_copy(self, file: FileReference, chunks: Sequence[Buffer], candidates: list[str]) -> str:
+        """Return the one of `candidates` that has stored `file`."""
+
+        async def send_file(address: str, meter: Meter, _: object) -> list[str]:
+            await self.transfers.upload_file(address, meter, file, chunks)
+            return [address]
+
+        transfer = Transfer(send_file, None, candidates, file.size)
+        upload = asyncio.create_task(self.uploads.run_transfers([transfer]))
         try:
-            return await read(files)
+            while not (await asyncio.wait([upload], timeout=POLL_INTERVAL))[0]:
+                if self.healthy_peers.isdisjoint(candidates - transfer.errors.keys()):
+                    raise PeerError(f"workers {candidates} have failed, or are unresponsive or quarantined")
+        finally:
+            upload.cancel()
+        return str(upload.result()[0])
+
+    async def _download_file(self, file: FileReference) -> None:
+        async def receive_file(address: str, meter: Meter, _: object) -> list[None]:
+            await self.transfers.download_file(address, meter, file, path)
+            return [None]
+
+        path, errors = self.disk.get_path(file.name), []
+        if workers := [address for address in file.addresses if address in self.responsive_peers]:
+            try:
+                await self.reads.run_transfers([Transfer(receive_file, None, workers, file.size)])
+                return
+            except PeerError as error:
+                errors.append(str(error))
+        # A server also holds some files, and has no transfer port.
+        others = tuple(address for address in file.addresses if address not in workers)
+        try:
+            await self.client.download(replace(file, addresses=others), path, sync=False)
         except PeerError as error:
-            raise UnreadableFileError(str(error)) from error
-
-
-def _select_holders(file: FileReference, peers: frozenset[str]) -> FileReference:
-    """Return `file` with only its addresses in `peers`, unless it has none there."""
-    if peers.issuperset(file.addresses) or peers.isdisjoint(file.addresses):
-        return file
-    return replace(file, addresses=tuple(address for address in file.addresses if address in peers))
+            raise UnreadableFileError("; ".join([*errors, str(error)])) from error

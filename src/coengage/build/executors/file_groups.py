@@ -10,24 +10,29 @@ from numpy.typing import NDArray
 from coengage.core.files import FileReference
 from coengage.core.rows import compute_offsets
 from coengage.graph.sorting import Integers
-from coengage.transport.files.protocol import RowQuery, encode_listing
+from coengage.transport.files.store import RowQuery, encode_listing
 
 
 class GroupRequest(NamedTuple):
-    file: FileReference  # The first of the group.
+    addresses: tuple[str, ...]
     names: frozenset[str]
     query: RowQuery
+    size: float  # An estimate of the response's bytes.
 
 
 class FileGroups:
     def __init__(self, files: Sequence[FileReference]) -> None:
         indexes = defaultdict(list)
         for index, file in enumerate(files):
-            indexes[file.addresses].append(index)
-        groups = [[files[index] for index in group] for group in indexes.values()]
-        self._groups = [(group[0], frozenset(file.name for file in group), encode_listing(group)) for group in groups]
+            indexes[tuple(sorted(file.addresses))].append(index)
+        groups = {addresses: [files[index] for index in group] for addresses, group in indexes.items()}
+        self._groups = [
+            (addresses, frozenset(file.name for file in group), encode_listing(group))
+            for addresses, group in groups.items()
+        ]
+        self._mean_file_size = sum(file.size for file in files) / max(len(files), 1)
         self._order = np.array([index for group in indexes.values() for index in group], np.int64)
-        self._starts = compute_offsets(list(map(len, groups)))
+        self._starts = compute_offsets(list(map(len, groups.values())))
 
     def split_request(self, row_counts: Integers, rows: Integers) -> tuple[list[GroupRequest], NDArray[np.int64]]:
         """Return the nonempty requests, and the position of each of `rows` in their concatenated results."""
@@ -36,10 +41,13 @@ class FileGroups:
         shifts[self._order] += offsets[:-1]
         positions, grouped_rows = np.arange(len(rows)) + shifts.repeat(row_counts), np.empty(len(rows), np.uint32)
         grouped_rows[positions] = rows
+        # A shuffle's file has a row for each file. Other tables are read up to about their last rows.
+        row_size = self._mean_file_size / max(int(grouped_rows.max(initial=0)) + 1, len(counts))
         requests, row_starts = [], offsets[self._starts]
         for index in np.flatnonzero(np.diff(row_starts)).tolist():
-            file, names, listing = self._groups[index]
+            addresses, names, listing = self._groups[index]
             group_counts = counts.data[self._starts[index] : self._starts[index + 1]]
             group_rows = grouped_rows.data[row_starts[index] : row_starts[index + 1]]
-            requests.append(GroupRequest(file, names, RowQuery(listing, group_counts, group_rows)))
+            query = RowQuery(listing, group_counts, group_rows)
+            requests.append(GroupRequest(addresses, names, query, row_size * len(group_rows)))
         return requests, positions

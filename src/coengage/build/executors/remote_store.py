@@ -1,20 +1,21 @@
 """A build's files on the workers' file services, with two copies of each."""
 
 import asyncio
+import copyreg
+import io
+import pickle
 from bisect import bisect
 from collections.abc import Coroutine, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from dataclasses import dataclass, field, replace
+from dataclasses import astuple, dataclass, field, replace
 from itertools import accumulate, compress
 from pathlib import Path
 from typing import Any
 
-import xxhash
-
 from coengage.build.executor import Result, RowFiles, encode_output
 from coengage.build.executors.file_exchange import FileExchange
 from coengage.build.executors.file_groups import FileGroups, GroupRequest
-from coengage.core.array_file import Arrays
+from coengage.core.array_file import Arrays, map_file
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.row_ranges import RowRanges, concatenate_ranges
@@ -34,26 +35,36 @@ class RemoteStore:
     cancellation: Future[None] = field(default_factory=Future)  # Once it is done, transfers raise UnavailableError.
     files: dict[str, FileReference] = field(default_factory=dict)  # Written and not deleted, by name.
     network_bytes: int = 0
+    _uploads: dict[str, Future[FileReference]] = field(default_factory=dict)  # By file name.
 
     def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
+        """A worker returns before the second copy exists, so the result lacks its address: see `pickle_result`."""
         file, chunks = encode_output(self.build_id, name, arrays)
         self._check_cancellation()
-        holders = []
-        if self.exchange.address:
+        if address := self.exchange.address:
             self.exchange.disk.write(file.name, chunks, sync=False)
-            holders.append(self.exchange.address)
-        # Rendezvous hashing spreads the copies, preferring other machines.
-        hosts = {address.rpartition(":")[0] for address in holders}
-        peers = sorted(
-            self.exchange.peers.healthy.difference(holders),
-            key=lambda peer: (peer.rpartition(":")[0] in hosts, xxhash.xxh3_64_intdigest((peer + name).encode())),
-        )
-        copies = self._run(self.exchange.upload_copies(file, chunks, peers, COPY_COUNT - len(holders)))
-        if not holders + copies:
+            file = self.files[file.name] = replace(file, addresses=(address,))
+            upload = self.exchange.add_copies(file, [map_file(self.exchange.disk.get_path(file.name))], COPY_COUNT)
+            self._uploads[file.name] = asyncio.run_coroutine_threadsafe(upload, self.exchange.loop)
+            return file
+        if not (file := self._run(self.exchange.add_copies(file, chunks, COPY_COUNT))).addresses:
             raise UnavailableError(f"no worker stored file {file.name}")
-        self.network_bytes += file.size * len(copies)
-        self.files[file.name] = replace(file, addresses=tuple(holders + copies))
-        return self.files[file.name]
+        self.files[file.name] = file
+        return file
+
+    def pickle_result(self, result: object) -> bytes:
+        """Wait for the second copies, and pickle a task's `result` with their addresses."""
+        for name in self._uploads.keys() & self.files.keys():
+            file = self.files[name] = self._wait_for_result(self._uploads[name])
+            self.network_bytes += file.size * (len(file.addresses) - 1)
+        pickler = pickle.Pickler(buffer := io.BytesIO())
+        pickler.dispatch_table = copyreg.dispatch_table | {FileReference: self._reduce_file}
+        pickler.dump(result)
+        return buffer.getvalue()
+
+    def cancel_uploads(self) -> None:
+        for upload in self._uploads.values():
+            upload.cancel()
 
     def read_arrays(self, file: FileReference) -> Arrays:
         try:
@@ -76,7 +87,8 @@ class RemoteStore:
         address = self.exchange.address
         # Each worker has another order, which spreads the senders' load.
         remote_files = sorted(
-            (file for file in files if address not in file.addresses), key=lambda file: hash((address, file.addresses))
+            (file for file in files if address not in file.addresses),
+            key=lambda file: hash((address, *sorted(file.addresses))),
         )
         max_bytes = min(self.exchange.cache_limit, self.exchange.disk.get_free_bytes() * _MAX_CACHE_DISK_SHARE)
         if cached_files := remote_files[: bisect([*accumulate(file.size for file in remote_files)], max_bytes)]:
@@ -88,11 +100,9 @@ class RemoteStore:
             groups = self.exchange.file_groups[table] = FileGroups(table.files)
         requests, positions = groups.split_request(row_counts, rows)
         address, cached_names = self.exchange.address, self.exchange.cached_names
-        is_local = [address in request.file.addresses or request.names <= cached_names for request in requests]
+        is_local = [address in request.addresses or request.names <= cached_names for request in requests]
         local_requests = list(compress(requests, is_local))
-        remote_requests = [
-            (file, query) for (file, _, query), local in zip(requests, is_local, strict=True) if not local
-        ]
+        remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
         fetch = asyncio.run_coroutine_threadsafe(self.exchange.read_rows(remote_requests), self.exchange.loop)
         local_rows = self._read_local_rows(table.files, local_requests)
         local_parts = iter(local_rows.split([len(request.query.rows) for request in local_requests]))
@@ -106,6 +116,9 @@ class RemoteStore:
             self.files.pop(file.name, None)
         deletion = self.exchange.delete_files([file.name for file in files])
         asyncio.run_coroutine_threadsafe(deletion, self.exchange.loop)  # No stage waits for it.
+
+    def _reduce_file(self, file: FileReference) -> tuple[type[FileReference], tuple[Any, ...]]:
+        return FileReference, astuple(self.files.get(file.name, file))
 
     def _read_local_rows(self, files: Sequence[FileReference], requests: Sequence[GroupRequest]) -> RowRanges:
         queries = [request.query for request in requests]

@@ -13,9 +13,6 @@ _SLOW_SECONDS_OF_SINGLE_TASK = 5.0  # Its stage never has a median, and one dupl
 _MAX_CONCURRENT_ATTEMPTS = 2
 _STRAGGLER_FACTOR = 4  # Like _SLOW_FACTOR, for quarantining the attempt's worker.
 _OVERTAKEN_FACTOR = 2  # Like _STRAGGLER_FACTOR, once a duplicate has finished.
-_MIN_REPORT_SHARE = 1 / 3  # Of the workers, which must report a peer as slow for its quarantine.
-_MIN_REPORT_COUNT = 2
-_MAX_SLOW_RATE_SHARE = 0.2  # Of a worker's peak rate. A reported peer that sends faster is busy, not slow.
 _ATTEMPTS_PER_RELEASE = 8  # A worker that sends slowly may still finish its own tasks in time.
 _WORKERS_PER_QUARANTINED = 16
 
@@ -43,13 +40,6 @@ class Quarantine:
     def observe_attempts(self, running: Collection[Attempt], durations: Sequence[float], now: float) -> None:
         max_seconds = _STRAGGLER_FACTOR * statistics.median(durations or [math.inf]) + _GRACE_SECONDS
         self._suspicions.update(attempt.worker for attempt in running if now - attempt.started_at > max_seconds)
-
-    def observe_reports(self, reports: Collection[Mapping[str, float]]) -> None:
-        """Read the busy workers' `report_slow_peers`. A slow peer delays all tasks, so its own may not stand out."""
-        min_count = max(_MIN_REPORT_SHARE * len(reports), _MIN_REPORT_COUNT)
-        for peer, count in Counter(peer for report in reports for peer in report).items():
-            if count >= min_count and sum(report.get(peer, 0) for report in reports) < _MAX_SLOW_RATE_SHARE:
-                self._suspicions[peer] += 1
 
     def observe_result(self, attempt: Attempt, durations: Sequence[float], now: float) -> None:
         """Release the worker after an attempt that was not slow, or after several if it was released before."""

@@ -18,7 +18,7 @@ from coengage.publication.store import MANIFESTS_PREFIX, read_aggregates, read_m
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.switch_driver import SwitchDriver
 from coengage.transport.files.client import FileClient
-from coengage.transport.files.protocol import UNKNOWN_SIZE
+from coengage.transport.files.store import UNKNOWN_SIZE
 
 # A worker loses a version's export files once its free space is below this share of their size. The threshold
 # thus grows with the rate at which a build writes.

@@ -28,6 +28,8 @@ from coengage.roles.worker.routes import add_checkpoint_route
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.disk_health import DiskMonitor
 from coengage.transport.files.service import FileService
+from coengage.transport.transfers.client import TransferClient
+from coengage.transport.transfers.service import TransferService
 
 _POLL_INTERVAL = 1.0
 _CONNECT_TIMEOUT = 10.0
@@ -63,7 +65,6 @@ def _create_worker(
         memory_limit=0,  # Dask holds no data that it could spill.
         heartbeat_interval="500ms",
         metrics={
-            "slow_peers": lambda _: exchange.peers.report_slow_peers(exchange.client.received_bytes),
             "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
             "is_disk_stalled": lambda _: disk_monitor.is_stalled,
         },
@@ -73,7 +74,7 @@ def _create_worker(
     worker.stream_handlers.update(
         add_stage=context.add_stage,
         remove_stage=context.remove_stage,
-        set_peers=exchange.peers.set_peers,
+        set_peers=exchange.set_peers,
         discard_duplicates=attempts.discard_duplicates,
         discard_other_builds=attempts.discard_other_builds,
     )
@@ -114,6 +115,21 @@ async def _serve_scheduler(
         await asyncio.wait_for(worker.close(timeout=1), _CONNECT_TIMEOUT)
 
 
+async def _serve_schedulers(
+    config: Config, etcd: EtcdClient, exchange: FileExchange, disk_monitor: DiskMonitor
+) -> None:
+    attempts = AttemptCache()
+    try:
+        while True:
+            try:
+                await run_isolated(_serve_scheduler(config, etcd, exchange, disk_monitor, attempts))
+            except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
+                logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
+            await asyncio.sleep(_POLL_INTERVAL / 4)
+    finally:
+        attempts.discard_other_builds()
+
+
 def _configure_allocators(task_memory: int) -> None:
     """Make malloc reuse large blocks, since page faults on new mappings cost a tenth of a build's CPU time.
 
@@ -150,14 +166,7 @@ async def run_node(config: Config) -> None:
         tasks.create_task(registration.run())
         await registration.is_registered.wait()
         cache_limit = config.build.task_memory * _get_thread_count(config)
-        exchange = FileExchange(client, service.store, config.node.address, cache_limit)
-        attempts = AttemptCache()
-        try:
-            while True:
-                try:
-                    await run_isolated(_serve_scheduler(config, etcd, exchange, disk_monitor, attempts))
-                except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
-                    logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
-                await asyncio.sleep(_POLL_INTERVAL / 4)
-        finally:
-            attempts.discard_other_builds()
+        with contextlib.closing(TransferClient(config)) as transfers:
+            exchange = FileExchange(client, transfers, service.store, config.node.address, cache_limit)
+            async with TransferService(config, service.store):
+                await _serve_schedulers(config, etcd, exchange, disk_monitor)

@@ -7,7 +7,7 @@ import errno
 import io
 import socket
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeAlias, TypeVar
@@ -19,16 +19,9 @@ import numpy as np
 from coengage.config import Config
 from coengage.core.errors import CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_checksum
-from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
-from coengage.transport.files.protocol import (
-    BLOCK_SIZE,
-    UNKNOWN_SIZE,
-    RowQuery,
-    decode_rows,
-    iterate_chunks,
-    receive_file,
-)
+from coengage.transport.files.protocol import BLOCK_SIZE, iterate_chunks, receive_file
+from coengage.transport.files.store import UNKNOWN_SIZE
 from coengage.transport.hedging import PeerError, Progress, run_hedged
 from coengage.transport.peer_session import create_peer_session
 
@@ -64,7 +57,6 @@ class FileClient:
         self._hedge_delay, self._timeout = hedge_delay, timeout
         self._session = create_peer_session(config, timeout)
         self._slow_until: dict[str, float] = {}
-        self.received_bytes: Counter[str] = Counter()  # By address.
 
     async def __aenter__(self) -> Self:
         return self
@@ -163,7 +155,7 @@ class FileClient:
             async with self._request("GET", address, f"files/{file.name}") as response:
                 if self._pace_download and response.connection and (transport := response.connection.transport):
                     transport.get_extra_info("socket").setsockopt(*_PACED_RECEIVE_BUFFER)
-                chunks = self._track_chunks(address, response, progress, self._pace_download)
+                chunks = self._track_chunks(response, progress, self._pace_download)
                 try:
                     await receive_file(chunks, file, path, sync=sync)
                 except OSError as error:
@@ -203,16 +195,6 @@ class FileClient:
             return results
 
         return await self._fetch_all([file for file, _, _ in requests], fetch, _BULK_HEDGE_DELAY if is_bulk else None)
-
-    async def read_rows(self, requests: Sequence[tuple[FileReference, RowQuery]]) -> list[RowRanges]:
-        """Return the rows of each query. It is paired with one of its files, which all have the same addresses."""
-        queries = [query for _, query in requests]
-
-        async def fetch(address: str, indexes: list[int], progress: Progress) -> list[RowRanges]:
-            body = await self._read_body("POST", address, "rows", progress, [queries[index] for index in indexes])
-            return decode_rows(body, [len(queries[index].rows) for index in indexes])
-
-        return await self._fetch_all([file for file, _ in requests], fetch)
 
     async def _request_repair(self, address: str, file: FileReference) -> None:
         sources = dataclasses.replace(file, addresses=tuple(peer for peer in file.addresses if peer != address))
@@ -284,7 +266,7 @@ class FileClient:
         data = io.BytesIO(query) if len(query) > _MAX_INLINE_BYTES else query or None
         async with self._request(method, address, route, data=data) as response:
             body, position = np.empty(response.content_length or 0, np.uint8).data, 0
-            async for chunk in self._track_chunks(address, response, progress):
+            async for chunk in self._track_chunks(response, progress):
                 body[position : position + len(chunk)] = chunk
                 position += len(chunk)
             return body
@@ -303,14 +285,13 @@ class FileClient:
             raise PeerError(f"file service {address}: {str(error) or type(error).__name__}") from error
 
     async def _track_chunks(
-        self, address: str, response: aiohttp.ClientResponse, progress: Progress, pace: _Pace | None = None
+        self, response: aiohttp.ClientResponse, progress: Progress, pace: _Pace | None = None
     ) -> AsyncIterator[bytes]:
         async for chunk in iterate_chunks(response.content):
             if pace:
                 progress.finish()  # This wait is no reason to hedge.
                 await pace(len(chunk))
             progress.record()
-            self.received_bytes[address] += len(chunk)
             yield chunk
         progress.finish()  # The local checksum and fsync that follow are no reason to hedge.
 

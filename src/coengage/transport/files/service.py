@@ -2,15 +2,12 @@
 
 import asyncio
 import contextlib
-from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain, pairwise
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
-import numpy as np
 import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -19,11 +16,10 @@ from coengage.config import Config
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError
 from coengage.core.files import FileReference, compute_file_checksum
 from coengage.core.identity import process_membership
-from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.tasks import cancel_tasks
 from coengage.transport.addresses import bind_port
 from coengage.transport.files.client import FileClient
-from coengage.transport.files.protocol import BLOCK_SIZE, RangeQuery, RowQuery, iterate_chunks, receive_file
+from coengage.transport.files.protocol import BLOCK_SIZE, RangeQuery, iterate_chunks, receive_file
 from coengage.transport.files.store import FileStore
 from coengage.transport.peer_transport import PeerTransport
 from coengage.transport.security import resolve_bind_address
@@ -32,7 +28,6 @@ from coengage.transport.send_window import ByteRate, SendWindow
 _MAX_QUERY_BYTES = 1 << 30
 # Range reads have their own threads, so that a build's reads don't delay commits. More threads contend for the GIL.
 _RANGE_THREAD_COUNT = 2
-_REMEMBERED_PREFIX_COUNT = 16
 _JOIN_TIMEOUT = 2.0
 _MAX_REPAIR_COUNT = 16
 _MIN_REPAIR_INTERVAL = 5.0  # Per file, because many readers report the same one.
@@ -48,8 +43,6 @@ class FileService:
         self.store = FileStore(directory, config.node.reserved_disk_mib << 20, mounts or {})
         self.priority_traffic = ByteRate()
         self._bulk_window = SendWindow(self.priority_traffic)
-        # A late upload, such as that of a resumed worker, must not recreate a deleted build.
-        self._deleted_prefixes: deque[str] = deque(maxlen=_REMEMBERED_PREFIX_COUNT)
         self._uploads: dict[asyncio.Task[None], str] = {}  # The file name of each pending upload's connection.
         self._repairs: dict[str, asyncio.Task[None]] = {}  # By file name.
         self.application = web.Application(
@@ -62,7 +55,6 @@ class FileService:
                 web.get("/v1/files", self._list_files),
                 web.delete("/v1/files", self._delete_files),
                 web.post("/v1/ranges", self._read_ranges),
-                web.post("/v1/rows", self._read_rows),
                 web.put("/v1/replicas", self._replicate_file),
                 web.post("/v1/repairs", self._start_repair),
                 web.get("/v1/checksums/{name:.+}", self._get_checksum),
@@ -91,8 +83,7 @@ class FileService:
     async def _put_file(self, request: web.Request) -> web.Response:
         file = FileReference(request.match_info["name"], request.content_length or 0, request.query["checksum"])
         path = self.store.get_path(file.name)
-        if file.name.startswith(tuple(self._deleted_prefixes)):
-            raise InvalidInputError(f"the prefix of file {file.name} was deleted")
+        self.store.check_upload(file.name)
         self._uploads[request.task] = file.name
         try:
             with self.store.claim_space(file.name, file.size):
@@ -110,7 +101,7 @@ class FileService:
     async def _delete_files(self, request: web.Request) -> web.Response:
         names, prefix = await _decode_request(request, tuple[list[str], str | None])
         if prefix is not None:
-            self._deleted_prefixes.append(prefix)
+            self.store.deleted_prefixes.append(prefix)
             for task, name in self._uploads.items():
                 if name.startswith(prefix):
                     task.cancel()
@@ -166,27 +157,6 @@ class FileService:
             await response.prepare(request)
             await self._bulk_window.send_body(transport, response.write, memoryview(body))
         return response
-
-    async def _read_rows(self, request: web.Request) -> web.StreamResponse:
-        queries = await _decode_request(request, list[RowQuery])
-        response = web.StreamResponse()
-        response.content_length, chunks = await asyncio.to_thread(_plan_row_response, self.store, queries)
-        with contextlib.suppress(ConnectionError):  # The client cancels the slower of two hedged requests.
-            await response.prepare(request)
-            while chunk := await asyncio.to_thread(next, chunks, b""):
-                await response.write(chunk)
-        return response
-
-
-def _plan_row_response(store: FileStore, queries: Sequence[RowQuery]) -> tuple[int, Iterator[Buffer]]:
-    """Return the response's size and its chunks, which are gathered on demand so that memory stays bounded."""
-    from coengage.core.row_gather import copy_rows  # Only workers need numba.
-
-    rows = store.locate_rows(queries)
-    lengths, offsets = rows.lengths.astype(np.uint32), compute_offsets(rows.lengths)
-    block_starts = np.searchsorted(offsets, np.arange(0, offsets[-1], BLOCK_SIZE))
-    blocks = (copy_rows(rows.select(slice(*bounds))).data.data for bounds in pairwise([*block_starts, len(lengths)]))
-    return lengths.nbytes + int(offsets[-1]), filter(len, chain([lengths.view(np.uint8).data], blocks))
 
 
 async def _decode_request(request: web.Request, body_type: Any) -> Any:

@@ -8,25 +8,58 @@ import re
 import shutil
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 
 from coengage.core.array_file import Arrays, decode_arrays, map_file
 from coengage.core.directory_owner import OWNERSHIP_FILE_NAMES
 from coengage.core.errors import CorruptFileError, InvalidInputError, UnavailableError
-from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum, create_directory, lacks_inodes, write_atomically
+from coengage.core.files import (
+    TEMPORARY_SUFFIX,
+    FileReference,
+    compute_checksum,
+    create_directory,
+    lacks_inodes,
+    write_atomically,
+)
 from coengage.core.row_ranges import RowRanges, RowTables, describe_tables
 from coengage.core.rows import Buffer, Rows
-from coengage.transport.files.protocol import UNKNOWN_SIZE, RowQuery
 
+UNKNOWN_SIZE = -1  # In a listing: an unreadable file, or an unreadable directory, whose name ends with "/".
+_REMEMBERED_PREFIX_COUNT = 16
 _COMPONENT = r"(?!\.\.?(?:/|$))[A-Za-z0-9_.=+-]{1,255}"
 _NAME_PATTERN = re.compile(f"{_COMPONENT}(?:/{_COMPONENT})*")
 _MAPPED_FILE_LIMIT = 16_384
 _MAP_LOCK_COUNT = 256
 _MAX_UNCHECKED_END = 64 << 20  # Bounds the buffer that a range beyond the end of a file allocates.
+
+
+class RowQuery(NamedTuple):
+    """Rows of several files. Both arrays are uint32."""
+
+    listing: bytes  # From `encode_listing`.
+    row_counts: memoryview  # By file.
+    rows: memoryview
+
+
+def encode_listing(files: Sequence[FileReference]) -> bytes:
+    return msgspec.msgpack.encode([(file.name, file.checksum) for file in files])
+
+
+def verify_chunks(chunks: Iterable[Buffer], file: FileReference) -> Iterator[Buffer]:
+    """Yield `chunks`, and then raise CorruptFileError if they don't match `file`."""
+    digest = xxhash.xxh3_64()
+    for chunk in chunks:
+        digest.update(chunk)
+        yield chunk
+    if digest.hexdigest() != file.checksum:
+        raise CorruptFileError(f"{file.name} has checksum={digest.hexdigest()}, expected {file.checksum}")
 
 
 def is_valid_name(name: str) -> bool:
@@ -60,6 +93,7 @@ class FileStore:
         self._directory, self._reserved_bytes, self._mounts = directory, reserved_bytes, mounts
         self.extra_reserved_bytes: dict[str, int] = {}  # By the first component of the names that must leave them free.
         self._pending_sizes: list[int] = []  # Of the running writes.
+        self.deleted_prefixes: deque[str] = deque(maxlen=_REMEMBERED_PREFIX_COUNT)
         self._map_arrays = functools.lru_cache(_MAPPED_FILE_LIMIT)(_map_verified_arrays)
         self._open_listing = functools.lru_cache(_MAPPED_FILE_LIMIT)(self._describe_listing)
         self._map_locks = [threading.Lock() for _ in range(_MAP_LOCK_COUNT)]
@@ -73,6 +107,11 @@ class FileStore:
             raise InvalidInputError(f"invalid file name {name!r}")
         mount, _, remainder = name.partition("/")
         return self._mounts[mount] / remainder if mount in self._mounts else self._directory / name
+
+    def check_upload(self, name: str) -> None:
+        """Refuse a late upload, such as that of a resumed worker, which would recreate a deleted build."""
+        if name.startswith(tuple(self.deleted_prefixes)):
+            raise InvalidInputError(f"the prefix of file {name} was deleted")
 
     def get_free_bytes(self, name: str = "") -> int:
         """Return the space beyond the reserved space, on the disk that would hold `name`."""
