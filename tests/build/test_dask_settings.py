@@ -1,12 +1,28 @@
 import asyncio
+import json
 import time
 from unittest.mock import AsyncMock, Mock
 
 from distributed.batched import BatchedSend
 from tornado.ioloop import PeriodicCallback
 
+from coengage import Client
 from coengage.build.executors.dask_settings import configure_dask
 from coengage.config import parse_config
+from tests.support.cluster import LocalCluster
+
+
+def test_host_settings_do_not_apply(tmp_path, monkeypatch):
+    """Either setting would keep the nodes from starting. `distributed` reads the first one at its import."""
+    (tmp_path / "dask.json").write_text(json.dumps({"distributed": {"logging-file-config": str(tmp_path / "absent")}}))
+    monkeypatch.setenv("DASK_CONFIG", str(tmp_path / "dask.json"))
+    monkeypatch.setenv("DASK_DISTRIBUTED__WORKER__PRELOAD", "['absent_module']")
+    with (
+        LocalCluster(tmp_path / "cluster", {"ranking": {"tune": False}}, shards=1, replicas=1, workers=1) as cluster,
+        Client(cluster.url) as client,
+    ):
+        client.send_events([{"user_id": "ana", "item_id": "lamp"}], backfill=True)
+        assert client.build()["event_count"] == 1
 
 
 async def test_message_is_sent_after_the_clock_is_set_back(monkeypatch):

@@ -59,6 +59,8 @@ def command(role: Role, config_path: Path, supervised: bool) -> None:
     config = load_config(config_path, os.environ)
     _configure_process()
     configure_logging(config.node.name)
+    if role in ("controller", "worker"):
+        _discard_host_dask_settings()
     if role == "worker":
         check_custom_encoder(config)
         _detach_signals_in_forks()  # A custom encoder may use multiprocessing.
@@ -92,6 +94,13 @@ def _configure_process() -> None:
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)  # For libraries and child processes that are loaded later.
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def _discard_host_dask_settings() -> None:
+    """Discard `DASK_*`, ~/.config/dask and /etc/dask, before `distributed` applies some of them at its import."""
+    import dask.config  # The other roles don't need its memory.
+
+    dask.config.refresh(paths=[], env={})
 
 
 def _detach_signals_in_forks() -> None:

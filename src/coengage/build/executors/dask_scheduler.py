@@ -23,6 +23,7 @@ from coengage.build.executors.file_exchange import FileExchange
 from coengage.build.executors.speculation import Attempt
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.tasks import create_task_group
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import list_nodes
 from coengage.publication.assignment import balance_assignments
@@ -217,9 +218,18 @@ class BuildScheduler:
 
 @contextlib.asynccontextmanager
 async def _run_dask_scheduler(scheduler: Scheduler) -> AsyncIterator[Scheduler]:
+    """Raise UnavailableError if `scheduler` closes itself. The controller then starts a new term."""
+
+    async def watch_scheduler() -> None:
+        await scheduler.finished()
+        raise UnavailableError("the Dask scheduler has closed itself")
+
     await scheduler.start()
     try:
-        yield scheduler
+        async with create_task_group() as tasks:
+            watcher = tasks.create_task(watch_scheduler())
+            yield scheduler
+            watcher.cancel()
     finally:
         try:
             await scheduler.close()
