@@ -8,7 +8,7 @@ import pytest
 
 from coengage.build.executor import RowFiles
 from coengage.build.executors.file_exchange import UnreadableFileError
-from coengage.build.executors.remote_store import RemoteStore
+from coengage.build.executors.remote_store import RemoteStore, compute_cache_limit
 from coengage.build.executors.transfer_queue import TransferQueue
 from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
@@ -55,6 +55,11 @@ async def test_row_files_are_cached_only_within_the_limit(tmp_path, holder, miss
             assert await read_second_row(store, file) == b"second"
             await asyncio.to_thread(store.cache_files, [file])  # A second download would fail.
             assert store.network_bytes == file.size
+
+
+def test_cache_gets_only_the_memory_that_tasks_leave():
+    limits = [compute_cache_limit(16 << 30, 4, task_memory << 30) for task_memory in (1, 2, 4, 8)]
+    assert 12 << 30 > limits[0] > limits[1] > 4 << 30 > limits[2] > limits[3] == 0
 
 
 async def test_worker_caches_the_files_that_fit(tmp_path, holder):

@@ -24,6 +24,13 @@ from coengage.graph.sorting import Integers
 COPY_COUNT = 2
 _MAX_CACHE_DISK_SHARE = 0.5  # Of the free space. The stage that reads the cached files needs the rest.
 _ROW_OVERHEAD = 8  # Bytes of a row's index and length in a multi-get.
+_USABLE_MEMORY_SHARE = 0.9
+_FETCHED_ROWS_SHARE = 0.25  # Of `task_memory`. A task doesn't need it for rows that are cached.
+
+
+def compute_cache_limit(memory_bytes: float, thread_count: int, task_memory: int) -> int:
+    """Return the bytes of broadcast files that stay in the page cache, beside a worker's tasks."""
+    return max(int(_USABLE_MEMORY_SHARE * memory_bytes - (1 - _FETCHED_ROWS_SHARE) * thread_count * task_memory), 0)
 
 
 @dataclass
