@@ -20,7 +20,7 @@ import numpy as np
 import psutil
 import tomli_w
 
-from benchmarks.support.build_faults import FAULT_STAGE, FAULTS, get_output_checksum, run_fault
+from benchmarks.support.build_faults import FAULT_STAGE, FAULTS, run_fault
 from coengage import Client
 from coengage.config import load_config
 from coengage.core.errors import UnavailableError
@@ -103,7 +103,7 @@ def read_attempts(log_text):
 
 
 def print_stages(stages, attempts, samples, total_rate):
-    print("stage        seconds  limit     MB  50% done, 90%  tasks on a CPU  CPU-s  event loops")
+    print("stage        seconds  limit  used MB  sent MB  50% done, 90%  tasks on a CPU  CPU-s  event loops")
     for stage in stages:
         interval = stage["started_at"], stage["started_at"] + stage["seconds"]
         cpu_seconds, loop_seconds, size = (np.ptp(np.interp(interval, samples[0], row)) for row in samples[1:])
@@ -115,7 +115,8 @@ def print_stages(stages, attempts, samples, total_rate):
         median_time, late_time = np.percentile(list(end_times.values()), [50, 90])
         cpu_share = stage["cpu_seconds"] / sum(task["seconds"] for task in tasks)
         print(
-            f"{stage['name']:12}{stage['seconds']:8.1f}{size / total_rate:7.1f}{size / 1e6:7.0f}{median_time:9.1f}"
+            f"{stage['name']:12}{stage['seconds']:8.1f}{stage['network_bytes'] / total_rate:7.1f}"
+            f"{stage['network_bytes'] / 1e6:9.0f}{size / 1e6:9.0f}{median_time:9.1f}"
             f"{late_time:6.1f}{cpu_share:16.0%}{cpu_seconds:7.1f}{loop_seconds:13.1f}"
         )
 
@@ -151,7 +152,6 @@ def measure_build(client, workers, log_path, total_rate, fault):
         "failed_tasks": log_text.count("task failed"),
         "quarantines": log_text.count("avoiding slow"),
         "load_average": round(os.getloadavg()[0]),
-        "output_checksum": get_output_checksum(client),
     }
 
 
@@ -165,15 +165,17 @@ def count_workers(client):
 @click.option("--workers", "worker_count", default=16)
 @click.option("--threads", default=3, help="Per worker.")
 @click.option("--rate", default=12e6, help="The median worker's bytes per second, each way.")
+@click.option("--slowest-share", default=0.59, help="The slowest worker's rate, as a share of --rate.")
 @click.option("--task-memory", default="64MiB")
 @click.option("--command", default=f"{sys.executable} -m coengage", help="Runs the nodes, such as another release's.")
 @click.option("--port", default=16000)
 @click.option("--runs", default=2, help="The first one also loads the kernels.")
 @click.option("--fault", "faults", type=click.Choice(FAULTS), multiple=True, help="Add a run with this worker fault.")
-def main(log_directory, worker_count, threads, rate, task_memory, command, port, runs, faults):
+def main(log_directory, worker_count, threads, rate, slowest_share, task_memory, command, port, runs, faults):
     if set(psutil.net_if_addrs()) - {"lo"}:
         raise click.UsageError("run this benchmark in a new network namespace")
     rates = rate * np.interp(np.linspace(0, 1, worker_count), [0, 0.5, 1], [RATE_RANGE[0], 1, RATE_RANGE[1]])
+    rates[0] = slowest_share * rate
     settings = {"node": {"threads": threads}, "ranking": {"tune": False}, "build": {"task_memory": task_memory}}
     settings["serving"] = {"shards": 1}
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
