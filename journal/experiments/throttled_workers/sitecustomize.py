@@ -1,5 +1,6 @@
 """Makes a small local build network-bound, by limiting the rate of each worker's file service.
 
+It patches release 0.5.1. benchmarks/build_network.py has replaced it.
 Run from the repository root: PYTHONPATH=$PWD/journal/experiments/throttled_workers python -m benchmarks.build
 --nodes 150000 --workers 16 --threads 1 --no-tune --fault slow --fault pause --fault kill
 """
