@@ -59,7 +59,7 @@ and link its successor from its first paragraph.
 
 - [The capacity model](decisions/memory/capacity-model.md)
 - [Where a request reads its lists](decisions/memory/read-placement.md)
-- [A server's memory for live events](decisions/memory/server-memory.md)
+- [Declared memory](decisions/memory/declared-memory.md)
 - [Serving files and rounds](decisions/memory/serving-files.md)
 - [Serving from a sealed copy](decisions/memory/shard-image.md)
 - [Shard reads in kernels, and what else release 0.3.0 made cheaper](decisions/memory/shard-read-kernels.md)
@@ -79,6 +79,7 @@ and link its successor from its first paragraph.
 
 - [Latency during a publication](decisions/publication/publication-latency.md)
 - [The time of a rollback](decisions/publication/rollback.md)
+- [The swap by halves](decisions/publication/swap-by-halves.md)
 - [Stable codes between versions](decisions/publication/stable-versions.md)
 - [The version switch](decisions/publication/version-switch.md)
 
@@ -129,3 +130,4 @@ and link its successor from its first paragraph.
 ## Replaced decisions
 
 - [Recovering an etcd member with an old disk](decisions/storage/old-disk-recovery.md)
+- [A server's memory for live events](decisions/memory/server-memory.md)

@@ -20,7 +20,7 @@ roles:
   server:
     replicas: 4 # serving.shards times the replicas per shard.
     diskSize: 20Gi
-    resources: { requests: { cpu: 2, memory: 4Gi } }
+    resources: { requests: { cpu: 2 }, limits: { memory: 4Gi } } # Versions are built to fit this limit.
   controller:
     replicas: 2
     resources: { requests: { cpu: 500m, memory: 2Gi } }

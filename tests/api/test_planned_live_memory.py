@@ -2,9 +2,8 @@
 
 import pytest
 
-from coengage.build.stages.replication import GraphSizes, derive_budget, plan_replication
+from coengage.build.stages.replication import GraphSizes, derive_budget
 from coengage.cli.capacity.model import Layout, Machine, Scenario, Workload
-from coengage.core.resources import compute_version_memory
 
 
 def test_live_event_takes_20_bytes_where_the_recorded_runs_had_17():
@@ -18,10 +17,3 @@ def test_replication_budget_leaves_room_for_the_counts_of_each_item():
         derive_budget(GraphSizes(2, 1000, item_count, 10, 0, 0, 0), 100 << 30) for item_count in (10**9, 2 * 10**9)
     )
     assert smaller - larger == 6 * 10**9
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="weakened-1: replicated lists keep out the next graph")
-def test_item_lists_are_not_replicated_beyond_a_small_servers_memory():
-    """The sizes are those of tests/faults/memory_run.py, whose live state alone takes 162 of a version's 217 MiB."""
-    sizes = GraphSizes(2, 120_000, 90_000, 10, 50 << 20, 2 << 20, 87 << 20)
-    assert plan_replication(sizes, 0, derive_budget(sizes, compute_version_memory(1536 << 20))).list_share < 1

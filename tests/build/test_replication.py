@@ -3,13 +3,11 @@ import pytest
 
 from coengage.build.local_build import build_locally
 from coengage.config import parse_config
-from coengage.etcd.membership import NodeInfo
 from coengage.evaluation.synthetic import Population
 from coengage.events.schema import EVENT_SCHEMA
 from coengage.index.formats import HOT_LISTS, ITEM_IDS, ITEM_LISTS
 from coengage.index.validation import validate_shard
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.roles.controller.server_memory import estimate_version_memory
 from tests.support.live_events import NOW_MS
 
 
@@ -39,13 +37,3 @@ def test_replicated_files_fit_the_budget_and_do_not_change_responses(tmp_path):
         manifest, replicated, responses = build_graph(budget)
         assert (manifest.replicated_memory, replicated, responses) == (budget, [has_item_ids, False, True], expected)
         assert sum(file.size for file in manifest.common_files) == pytest.approx(budget, rel=0.05)
-
-
-def test_version_memory_follows_the_smallest_share_of_a_host():
-    def create_node(role, address, gibibytes):
-        return NodeInfo(address, role, address, 0, memory_bytes=gibibytes << 30)
-
-    nodes = [create_node("worker", "a:1", 40), create_node("worker", "c:1", 2)]
-    assert estimate_version_memory(nodes) is None
-    nodes += [create_node("server", "a:2", 40), create_node("server", "b:1", 30)]
-    assert estimate_version_memory(nodes) == 9 << 30

@@ -12,7 +12,7 @@ from coengage.publication.records import BuildStatus, PublicationState, VersionR
 from coengage.publication.store import PUBLICATION_KEY, encode_record
 from coengage.roles.controller.job_scheduler import JobScheduler
 from coengage.roles.controller.switch_driver import SwitchDriver
-from coengage.roles.server.versions.live_memory import request_successor
+from coengage.roles.server.versions.build_requests import request_successor
 from tests.support.publication_simulation import create_graph
 
 

@@ -3,20 +3,18 @@ from coengage.etcd.membership import Members, NodeInfo
 from coengage.roles.controller.event_budget import choose_default_budget
 
 
-def create_node(role, address, memory_bytes=1 << 40, disk_bytes=10**15):
-    return NodeInfo(address, role, address, 0, memory_bytes=memory_bytes, thread_count=4, disk_bytes=disk_bytes)
+def create_node(role, address, disk_bytes=10**15):
+    return NodeInfo(address, role, address, 0, thread_count=4, disk_bytes=disk_bytes)
 
 
 SERVER, WORKERS = create_node("server", "s:1"), [create_node("worker", f"{host}:1") for host in "ab"]
 
 
 def test_the_scarcest_resource_sets_the_budget():
-    assert choose_default_budget(Members([SERVER, *WORKERS], []), 1, 0) == 1_600_000_000
+    assert choose_default_budget(Members([SERVER, *WORKERS], []), 0) == 1_600_000_000
     workers_of_one_host = [create_node("worker", f"a:{port}", disk_bytes=10**11) for port in (1, 2)]
-    assert choose_default_budget(Members([SERVER, *workers_of_one_host], []), 1, 0) == 400_000_000
-    members = Members([create_node("server", "s:1", memory_bytes=20 << 30), *WORKERS], [])
-    assert choose_default_budget(members, 2, 0) == 2 * (9 << 30) // 14
-    assert choose_default_budget(Members([], []), 1, 0) == 100_000_000
+    assert choose_default_budget(Members([SERVER, *workers_of_one_host], []), 0) == 400_000_000
+    assert choose_default_budget(Members([], []), 0) == 100_000_000
 
 
 def test_users_limit_the_budget_but_an_import_of_new_users_fits():
@@ -27,5 +25,5 @@ def test_users_limit_the_budget_but_an_import_of_new_users_fits():
 
 
 def test_a_failed_node_keeps_the_budget_and_a_restarting_one_lowers_it_slowly():
-    assert choose_default_budget(Members([SERVER], WORKERS), 1, 0) == 1_600_000_000
-    assert choose_default_budget(Members(WORKERS, []), 1, 1_600_000_000) == 1_440_000_000
+    assert choose_default_budget(Members([SERVER], WORKERS), 0) == 1_600_000_000
+    assert choose_default_budget(Members(WORKERS[:1], []), 1_600_000_000) == 1_440_000_000

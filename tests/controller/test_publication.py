@@ -12,7 +12,6 @@ from structlog.testing import capture_logs
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
-from coengage.core.resources import Memory
 from coengage.etcd.client import Delete, EtcdClient, Put
 from coengage.publication import lease as version_lease
 from coengage.publication import switch
@@ -132,7 +131,7 @@ async def test_rollback_reuses_the_previous_image(cluster, monkeypatch, is_unloa
     shard_loader.create_image.assert_not_called()
 
 
-@pytest.mark.parametrize("cause", ["timeout", "prefetch", "load", "memory"])
+@pytest.mark.parametrize("cause", ["timeout", "prefetch", "load"])
 async def test_standby_is_released(cluster, etcd, monkeypatch, cause):
     if cause == "timeout":
         cluster.config = override_config(cluster.config, serving={"standby_duration": "1s"})
@@ -147,8 +146,6 @@ async def test_standby_is_released(cluster, etcd, monkeypatch, cause):
     elif cause == "load":
         server.host.replay_allowed.clear()
         cluster.push_async_callback(cancel_task, asyncio.create_task(cluster.loop.publish_graph(graph)))
-    elif cause == "memory":
-        monkeypatch.setattr(shard_loader, "read_memory", lambda: Memory(total_bytes=20 << 30, available_bytes=1 << 29))
     await wait_for(lambda: not has_image(cause), "the image to close")
 
 

@@ -60,7 +60,7 @@ async def test_standby_keeps_its_live_state_only_without_a_retraction(cluster, e
     loader._release_live_state = AsyncMock()
     await cluster.publish_graph("graph", shard_count=1)
     manifest = await read_manifest(etcd, "graph")
-    await loader.keep_standby(standby := await loader.load_shard(manifest, 0, [], 5))
-    loaded = await loader.load_shard(manifest, 0, [], 5 + has_retraction)
+    await loader.keep_standby(standby := await loader.load_shard(manifest, 0, [], 5, 1 << 30))
+    loaded = await loader.load_shard(manifest, 0, [], 5 + has_retraction, 1 << 30)
     async with loaded.resources:
         assert loaded.image_path == standby.image_path and loader._release_live_state.called == has_retraction

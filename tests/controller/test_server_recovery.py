@@ -1,4 +1,4 @@
-"""A server's requests for a replay, its order of loads, and its problems in the status."""
+"""A server's order of loads, and its problems in the status."""
 
 import asyncio
 
@@ -17,17 +17,6 @@ from tests.support.publication_cluster import cancel_task
 async def list_node_problems(config, etcd):
     problems = list_problems(ClusterState(config, await read_status(etcd), await read_members(etcd)))
     return [problem.text.split(" ", 1)[1] for problem in problems if problem.text.startswith(f"{config.node.name} ")]
-
-
-async def test_requested_replay_republishes_the_graph_once_and_keeps_the_rollback_target(cluster):
-    servers = await start_servers(cluster, "ab")
-    await cluster.publish_graph("second")
-    servers[0].reconciler.request_replay(2)
-    await wait_for_version(servers, 3)
-    await asyncio.sleep(1)
-    publication = cluster.loop.publication
-    assert (publication.previous.graph.build_id, publication.current.graph.build_id) == ("first", "second")
-    assert publication.last_version == 3
 
 
 async def test_restarted_server_loads_the_current_version_first(cluster, monkeypatch):

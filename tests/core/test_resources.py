@@ -3,14 +3,12 @@ import os
 import psutil
 import pytest
 
-from coengage.core.resources import read_core_count, read_memory
+from coengage.core.resources import read_core_count, read_memory_limit
 
 V2_FILES = {
     "a/cpu.max": "250000 100000",
     "a/b/cpu.max": "max 100000",
     "a/memory.max": 1000,
-    "a/memory.current": 900,
-    "a/memory.stat": "file 500\nshmem 470\nactive_file 10\ninactive_file 20",
     "a/b/memory.max": "max",
 }
 V1_CONTAINER_FILES = {
@@ -19,8 +17,6 @@ V1_CONTAINER_FILES = {
     "cpu,cpuacct/a/cpu.cfs_quota_us": -1,
     "cpu,cpuacct/a/cpu.cfs_period_us": 100000,
     "memory/memory.limit_in_bytes": 1000,
-    "memory/memory.usage_in_bytes": 900,
-    "memory/memory.stat": "active_file 1\ntotal_active_file 10\ntotal_inactive_file 20",
 }
 
 
@@ -32,13 +28,13 @@ def set_affinity(monkeypatch):
 @pytest.mark.parametrize(
     ("membership", "files"), [("0::/a/b", V2_FILES), ("5:cpu,cpuacct:/a/b\n4:memory:/a/b\n0::/", V1_CONTAINER_FILES)]
 )
-def test_limits_of_an_ancestor_apply_and_shared_memory_is_not_reclaimable(tmp_path, membership, files):
+def test_limits_of_an_ancestor_apply(tmp_path, membership, files):
     contents = {"proc/self/cgroup": membership} | {f"sys/fs/cgroup/{name}": value for name, value in files.items()}
     for name, value in contents.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(f"{value}\n")
-    assert (read_core_count(tmp_path), read_memory(tmp_path)) == (3, (1000, 130))
+    assert (read_core_count(tmp_path), read_memory_limit(tmp_path)) == (3, 1000)
 
 
 def test_without_cgroups_the_machine_is_the_limit(tmp_path):
-    assert (read_core_count(tmp_path), read_memory(tmp_path).total_bytes) == (8, psutil.virtual_memory().total)
+    assert (read_core_count(tmp_path), read_memory_limit(tmp_path)) == (8, psutil.virtual_memory().total)

@@ -56,9 +56,9 @@ class Node:
 class Deployment:
     """`hosts` maps each of `init`'s role options to a list of hosts."""
 
-    def __init__(self, directory, hosts, first_port, config_name="flag"):
+    def __init__(self, directory, hosts, first_port, config_name="flag", settings=None):
         settings_path, config_directory = directory / "settings.toml", directory / "config"
-        settings = CONFIGS[config_name] | {"node": {"threads": 2}}
+        settings = settings or CONFIGS[config_name] | {"node": {"threads": 2}}
         if config_name == "archive":
             (directory / "archive").mkdir()
             settings["log"] = {"archive": str(directory / "archive")}

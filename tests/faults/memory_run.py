@@ -53,33 +53,43 @@ def is_kernel_compiler(process):
     return kernel_compiler.__name__ in process.cmdline()
 
 
-class MemoryLimit:
-    """A cgroup for a running node. Its earlier private memory stays outside, so that is deducted from the limit."""
+class Cgroup:
+    """A memory cgroup below that of this process."""
 
-    def __init__(self, node, limit_mib):
+    def __init__(self, name, limit_bytes):
         lines = Path("/proc/self/cgroup").read_text().splitlines()
         parent = next(line.split(":")[2] for line in lines if ":memory:" in line)
-        self._directory = Path(f"/sys/fs/cgroup/memory{parent}/coengage-{node['pid']}")
-        processes = list_processes(node)
-        self.processes = [process for process in processes if not is_kernel_compiler(process)]
-        self._earlier_bytes = sum(info.rss - info.shared for info in (item.memory_info() for item in self.processes))
+        self._directory = Path(f"/sys/fs/cgroup/memory{parent}/coengage-{name}")
         self._directory.mkdir()
-        (self._directory / "memory.limit_in_bytes").write_text(str((limit_mib << 20) - self._earlier_bytes))
-        for process in processes:
-            with contextlib.suppress(ProcessLookupError):
-                (self._directory / "cgroup.procs").write_text(str(process.pid))
+        (self._directory / "memory.limit_in_bytes").write_text(str(limit_bytes))
+        self.members_path = self._directory / "cgroup.procs"
 
-    def read_used_mib(self):
+    def read_used_bytes(self):
         fields = dict(map(str.split, (self._directory / "memory.stat").read_text().splitlines()))
-        return (int(fields["total_rss"]) + int(fields["total_shmem"]) + self._earlier_bytes) >> 20
+        return int(fields["total_rss"]) + int(fields["total_shmem"])
 
     def read_kill_count(self):
-        """This includes the kernel compiler, which is not in `processes`."""
         return int(dict(map(str.split, (self._directory / "memory.oom_control").read_text().splitlines()))["oom_kill"])
 
     def close(self):
-        wait_until(lambda: not (self._directory / "cgroup.procs").read_text(), "an empty cgroup")
+        wait_until(lambda: not self.members_path.read_text(), "an empty cgroup")
         self._directory.rmdir()
+
+
+class MemoryLimit(Cgroup):
+    """A cgroup for a running node. Its earlier private memory stays outside, so that is deducted from the limit."""
+
+    def __init__(self, node, limit_mib):
+        processes = list_processes(node)
+        self.processes = [process for process in processes if not is_kernel_compiler(process)]
+        self._earlier_bytes = sum(info.rss - info.shared for info in (item.memory_info() for item in self.processes))
+        super().__init__(node["pid"], (limit_mib << 20) - self._earlier_bytes)
+        for process in processes:
+            with contextlib.suppress(ProcessLookupError):
+                self.members_path.write_text(str(process.pid))
+
+    def read_used_mib(self):
+        return (self.read_used_bytes() + self._earlier_bytes) >> 20
 
 
 def read_json(endpoint, path, **parameters):
@@ -190,11 +200,12 @@ def print_memory(samples):
 @click.option("--limit-mib", default=1536)
 def main(minutes, limit_mib):
     samples, causes = [], Counter()
+    config = CONFIG | {"serving": {"memory": f"{limit_mib}MiB"}}  # The servers start outside their cgroups.
     peak_user_count = max(600_000, 800_000 * limit_mib // 2048)
     with (
         contextlib.ExitStack() as stack,
         tempfile.TemporaryDirectory() as directory,
-        LocalCluster(Path(directory), CONFIG, shards=2, replicas=2, storage_nodes=1, workers=1) as cluster,
+        LocalCluster(Path(directory), config, shards=2, replicas=2, storage_nodes=1, workers=1) as cluster,
     ):
         wait_until(lambda: all(read_json(url, "/healthz") for url in cluster.endpoints), "the request processes")
         nodes = cluster.get_nodes("server")

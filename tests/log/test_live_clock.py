@@ -20,6 +20,7 @@ from tests.support.event_log import run_in_background
 @pytest.mark.parametrize("clock_error", [-86_400, 86_400])
 async def test_live_state_and_its_replay_have_the_clusters_time(log, monkeypatch, clock_error):
     monkeypatch.setattr(version_loader, "LiveFeed", create_feed := Mock())
+    monkeypatch.setattr(version_loader, "estimate_version_bytes", Mock())
     monkeypatch.setattr(version_loader, "open_version", AsyncMock())
     monkeypatch.setattr(version_loader, "LoadedVersion", Mock())
     await log.append_events(1)
@@ -29,7 +30,7 @@ async def test_live_state_and_its_replay_have_the_clusters_time(log, monkeypatch
         clock=SteadyClock.start(), tasks=asyncio
     )
     async with LogTailer(log.config, log.etcd, log.files, resources.clock) as tailer:
-        host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, resources, Mock())
+        host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, resources, Mock(), Mock())
         await host.load(1, Mock(build_id="build", shard_count=1, log_offset=0), 0, image_path)
         consumer = Consumer(host._live_files[image_path].subscription)
         async with run_in_background(consumer.subscription.run(consumer.apply_chunk)):

@@ -1,10 +1,7 @@
 """A server reads the log in parts that are small compared with its memory."""
 
-from unittest.mock import Mock
-
 import pytest
 
-from coengage.core.resources import Memory
 from coengage.log.tail import tailer as tailer_module
 from tests.log.test_tailer import Consumer, run_consumer, tailer  # noqa: F401
 
@@ -21,7 +18,7 @@ def chunks(tailer, monkeypatch):
 
     monkeypatch.setattr(Consumer, "apply_chunk", record_chunk)
     monkeypatch.setattr(tailer_module, "MAX_CHUNK_ROWS", 1_000_000)
-    monkeypatch.setattr(tailer_module, "read_memory", Mock(return_value=Memory(16 << 20, 16 << 20)), raising=False)
+    monkeypatch.setattr(tailer_module, "read_memory_limit", lambda: 16 << 20)
     return applied_chunks
 
 

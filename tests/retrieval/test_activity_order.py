@@ -7,7 +7,6 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from coengage.core.resources import LOADING_MARGIN
 from coengage.live import activity_order
 from coengage.live.activities import KEYS_PER_ACTIVITY
 from coengage.live.activity_log import ACTIVITY_BYTES, ActivityBlock
@@ -22,7 +21,7 @@ import numpy as np, psutil
 from coengage.live.activities import KEYS_PER_ACTIVITY
 from coengage.live.activity_log import ACTIVITY_BYTES, ActivityBlock
 from coengage.live.activity_order import take_ordered_blocks
-from coengage.roles.server.versions.available_memory import configure_allocators
+from coengage.roles.server.runtime.heap import configure_allocators
 
 def create_block(length):
     activities = np.ones(length * ACTIVITY_BYTES.itemsize, np.uint8).view(ACTIVITY_BYTES)
@@ -69,7 +68,7 @@ def test_completing_a_large_segment_takes_less_than_twice_its_activities(tmp_pat
         assert tracemalloc.get_traced_memory()[1] < 1.5 * initial_size
 
 
-def test_resident_memory_of_merging_many_blocks_stays_within_the_loading_margin():
+def test_resident_memory_of_merging_many_blocks_stays_within_the_slack_of_a_small_server():
     added_bytes, row_count = map(int, subprocess.check_output([sys.executable, "-c", RESIDENT_MEMORY_SCRIPT]).split())
     assert row_count == 6_000_000
-    assert added_bytes < LOADING_MARGIN
+    assert added_bytes < 128 << 20

@@ -6,7 +6,7 @@ import sys
 SCRIPT = """
 import asyncio, threading
 import numpy as np, psutil, pyarrow as pa
-from coengage.roles.server.versions.available_memory import configure_allocators, trim_heap
+from coengage.roles.server.runtime.heap import configure_allocators, trim_heap
 
 def use_buffers():
     for _ in range(3):

@@ -5,12 +5,10 @@ import threading
 
 import pytest
 
-from coengage.core.resources import LOADING_MARGIN
 from coengage.live import removal_backlog
 from coengage.live.writer import LiveWriter
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.requests import U2I2I
-from coengage.roles.server.versions import available_memory
 from tests.server import test_live_feed, test_user_removal
 from tests.server.test_live_feed import SECOND_SHARD_USERS, create_chunk
 from tests.server.test_user_removal import get_response
@@ -86,15 +84,14 @@ async def test_backlog_drains_while_several_frames_arrive_per_step(cluster, monk
 
 
 @pytest.mark.parametrize("earlier_user_count", [0, 5])
-async def test_backlog_does_not_grow_into_the_memory_margin(cluster, monkeypatch, earlier_user_count):
+async def test_backlog_does_not_grow_beyond_the_live_memory(cluster, monkeypatch, earlier_user_count):
     server, users = await cluster.start_server(1), SECOND_SHARD_USERS[:30]
     monkeypatch.setattr(server.feed, "_apply_deferred_removals", asyncio.Event().wait)
     writer = server.feed._writer
     await server.apply_log([create_chunk(["old"], 1, users)], 1)
     if earlier_user_count:
         await server.apply_log([LogChunk(deletions=create_deletions(users[:earlier_user_count], 2))], 2)
-    monkeypatch.setattr(available_memory, "read_memory", lambda: (1 << 30, LOADING_MARGIN))
-    server.feed._resources.memory.update_sample()
+    server.set_free_bytes(1 << 20)
     await server.apply_log([LogChunk(deletions=create_deletions(users[earlier_user_count:], 3))], 3)
     assert len(writer._backlog.steps) == earlier_user_count
     for _ in range(earlier_user_count):

@@ -38,7 +38,7 @@ def servers(tmp_path_factory):
         for server in forwarding, current:
             server.set_routes({1: [ShardRoute(addresses, addresses)]})
         current.set_state()
-        forwarding._state.write(ServingState(lacks_memory=True))
+        forwarding._state.write(ServingState(is_between_versions=True))
         yield forwarding, current
 
 
@@ -98,14 +98,14 @@ async def test_requests_that_together_exceed_the_body_limit_are_answered(servers
 
 @pytest.mark.parametrize("max_attempt_count", [1, failover._MAX_ATTEMPT_COUNT])
 async def test_read_leaves_a_peer_that_loses_its_version_at_a_switch(servers, monkeypatch, tmp_path, max_attempt_count):
-    """Any number of peers can refuse the next version, so their answers don't count as failed attempts."""
+    """Any number of peers can lack the next version, so their answers don't count as failed attempts."""
     monkeypatch.setattr(failover, "_MAX_ATTEMPT_COUNT", max_attempt_count)
 
-    async def switch_to_refused_version(server):
-        server._state.write(ServingState(lacks_memory=True))
+    async def switch_to_unloaded_version(server):
+        server._state.write(ServingState(is_between_versions=True))
         return False
 
-    monkeypatch.setattr(ControlledServer, "_confirm_version", switch_to_refused_version)
+    monkeypatch.setattr(ControlledServer, "_confirm_version", switch_to_unloaded_version)
     with start_server(tmp_path) as switching:
         switching._state.write(ServingState(version=1))  # It has no lease, so a read waits for the switch.
         async with open_forwarder(monkeypatch, [switching], servers[1:]) as forwarder:

@@ -1,10 +1,9 @@
 import os
 import random
-from types import SimpleNamespace
 
 import pytest
 
-from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.errors import CorruptFileError
 from coengage.core.files import describe_file
 from coengage.index.shard_files import map_files
 from coengage.roles.server.runtime.pacing import Pacer
@@ -45,12 +44,6 @@ async def test_image_cannot_be_written_or_extended(files, open_image):
 async def test_file_that_changed_after_its_download_is_refused(files, tmp_path, open_image, content):
     (tmp_path / "2").write_bytes(content)
     with pytest.raises(CorruptFileError, match="file 2"):
-        await open_image(files).__aenter__()
-
-
-async def test_shard_larger_than_the_available_memory_is_refused(files, open_image, monkeypatch):
-    monkeypatch.setattr("psutil.virtual_memory", lambda: SimpleNamespace(total=1 << 30, available=1 << 20))
-    with pytest.raises(UnavailableError, match="needs 4 MiB of memory"):
         await open_image(files).__aenter__()
 
 

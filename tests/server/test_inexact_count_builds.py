@@ -4,12 +4,12 @@ import pytest
 
 from coengage.log.tail.tailer import LogChunk
 from coengage.roles.server.feed.activity_streams import ActivitySender, ActivityStream
+from tests.server.test_live_budget import requests_build
 from tests.server.test_live_feed import SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
-from tests.server.test_live_memory import list_requests, set_memory  # noqa: F401
 from tests.support.live_events import NOW_MS, create_deletions
 
 
-async def test_inexact_count_requests_a_build_on_all_shards(cluster, set_memory):  # noqa: F811
+async def test_inexact_count_requests_a_build_on_all_shards(cluster):  # noqa: F811
     servers, (last_id, *user_ids) = [await cluster.start_server(shard) for shard in range(2)], SECOND_SHARD_USERS
     steps = [
         (create_chunk(["trend"], 1, SECOND_SHARD_USERS), False),
@@ -21,7 +21,7 @@ async def test_inexact_count_requests_a_build_on_all_shards(cluster, set_memory)
         await servers[0].wait_for_streams(offset)
         for server in servers:
             assert ("inexact trending counts: item_count=1" in ";".join(server.feed.list_degradations())) == is_inexact
-            assert await list_requests(server) == ["build"] * is_inexact
+            assert await requests_build(server) == is_inexact
 
 
 async def test_flag_ends_when_the_error_has_decayed(cluster):  # noqa: F811

@@ -23,7 +23,6 @@ from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Reques
 from coengage.roles.server.feed import live_feed
 from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, ActivityService
 from coengage.roles.server.runtime.pacing import Pacer
-from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events
 from tests.support.serving_files import create_catalog_graph, write_graph
@@ -45,7 +44,13 @@ class Server:
         (directory / "live").touch()
         (directory / "freshness").write_bytes(bytes(FRESHNESS_BYTES))
         location = VersionLocation(
-            1, cluster.manifest, shard, directory.parent, directory / "live", directory / "freshness"
+            1,
+            cluster.manifest,
+            shard,
+            directory.parent,
+            directory / "live",
+            directory / "freshness",
+            cluster.live_bytes,
         )
         self.loaded, writable = (LoadedVersion(location, ServingConfig()) for _ in range(2))
         self.pacer, clock = Pacer(lambda: 0, 1), Mock(get_time_ms=lambda: self.now_ms)
@@ -58,9 +63,8 @@ class Server:
             service,
             cluster.session,
             asyncio,
-            AvailableMemory(),
         )
-        self.feed, application = live_feed.LiveFeed(writable, resources), web.Application()
+        self.feed, application = live_feed.LiveFeed(writable, resources, cluster.version_limit), web.Application()
         application.router.add_get(ACTIVITIES_PATH, service.handle_subscription)
         self.http = HttpServer(application)
 
@@ -71,6 +75,9 @@ class Server:
         return {
             shard: self.cluster.engine.engines[shard].shard.answer_read(data) for shard, data in messages.items()
         }, False
+
+    def set_free_bytes(self, size):
+        self.feed.budget._limit += size - self.feed.budget.get_free_bytes()
 
     def get_addresses(self, version, shard):
         return [f"127.0.0.1:{server.http.port}" for server in self.cluster.servers if server.loaded.shard == shard]
@@ -100,6 +107,7 @@ class Server:
 class Cluster:
     def __init__(self, directory, session, stack):
         self.directory, self.session, self.stack, self.servers = directory, session, stack, []
+        self.version_limit, self.live_bytes = 16 << 30, 8 << 30  # Of the servers that start later.
         self.manifest = write_graph(GRAPH, directory, 2, replicate_ids=False)
         self.engine, self.event_weights = LocalEngine(self.manifest, directory), self.manifest.event_weights
 

@@ -4,9 +4,10 @@ import asyncio
 from pathlib import Path
 from unittest.mock import Mock
 
+from tests.server.test_full_state_blocks_next_graph import host  # noqa: F401
+
 from coengage.roles.server.feed.activity_streams import ActivityStream
 from coengage.roles.server.versions import version_loader
-from tests.server.test_full_state_blocks_next_graph import host  # noqa: F401
 from tests.server.test_live_feed import cluster  # noqa: F401
 from tests.support.waiting import wait_until_async
 

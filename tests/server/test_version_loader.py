@@ -11,12 +11,13 @@ from coengage.roles.server.versions import version_loader
 async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(monkeypatch):
     feeds = [create_autospec(LiveFeed, instance=True) for _ in range(2)]
     monkeypatch.setattr(version_loader, "LiveFeed", Mock(side_effect=feeds))
+    monkeypatch.setattr(version_loader, "estimate_version_bytes", Mock())
     monkeypatch.setattr(version_loader, "open_version", AsyncMock())
     monkeypatch.setattr(version_loader, "LoadedVersion", lambda *_: Mock(get_log_lag=lambda: 0))
-    tailer = AsyncMock(subscribe=lambda *_: Mock(run=lambda _: asyncio.Event().wait(), caught_up=Mock()))
-    host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, Mock(tasks=asyncio), Mock())
+    tailer = AsyncMock(subscribe=lambda *_: Mock(run=lambda _: asyncio.Event().wait(), caught_up=AsyncMock()))
+    host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, Mock(tasks=asyncio), Mock(), Mock())
     for version, feed in enumerate(feeds, 1):
-        feed.has_late_stream.return_value, feed.account = False, Mock(refusal=None)
+        feed.has_late_stream.return_value = False
         await host.load(version, Mock(build_id="build", shard_count=1), 0, Path("image"))
         await host.replay(version)
         await host.unload(version)

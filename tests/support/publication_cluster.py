@@ -8,6 +8,7 @@ from dataclasses import replace
 from functools import partial
 
 from coengage.config.cluster import NodeConfig
+from coengage.core.memory_division import divide_memory
 from coengage.etcd.membership import Registration
 from coengage.index.shard_files import ShardFiles
 from coengage.publication.store import encode_manifest
@@ -55,15 +56,16 @@ class RecordingHost:
 
 
 class ServerNode:
-    def __init__(self, config, etcd, files):
+    def __init__(self, config, etcd, files, graph_bytes):
         self.directory = config.node.data_directory / "files"
         self.directory.mkdir(parents=True, exist_ok=True)
         self.host = RecordingHost()
         self.shared = SharedServingState(config.node.data_directory / "state", create=True)
         self.pacer = Pacer(lambda: 0, 1)
         allocator = SharedFileAllocator(self.pacer, config.build.refresh_interval)
+        memory = divide_memory(16 << 30, 0)._replace(graph_bytes=graph_bytes)
         self.reconciler = VersionReconciler(
-            config, etcd, files, self.directory, self.host, self.shared, self.pacer, allocator
+            config, etcd, files, self.directory, self.host, self.shared, self.pacer, allocator, memory
         )
         self.task = asyncio.create_task(self.run(config, etcd))
 
@@ -103,9 +105,9 @@ class PublicationCluster(contextlib.AsyncExitStack):
         self.controller_task = task
         return self
 
-    def start_server(self, name, etcd=None):
+    def start_server(self, name, etcd=None, graph_bytes=8 << 30):
         config = create_node_config(self.config, self.directory, name, next(self.ports))
-        server = ServerNode(config, etcd or self.etcd, self.files)
+        server = ServerNode(config, etcd or self.etcd, self.files, graph_bytes)
         self.push_async_callback(cancel_task, server.task)
         return server
 

@@ -41,7 +41,7 @@ class Process:
 
 
 class Simulation:
-    def __init__(self, seed, switch_class=SwitchStateMachine, lease_class=VersionLease):
+    def __init__(self, seed, switch_class=SwitchStateMachine, lease_class=VersionLease, server_count=None):
         self.random = random.Random(seed)
         self.switch_class, self.lease_class = switch_class, lease_class
         self.counts = Counter()
@@ -53,7 +53,8 @@ class Simulation:
         self.published_versions = set()
         self.ready_shards = set()
         self.members_lost_until = 0
-        self.servers = [self.start_server(f"server-{index}") for index in range(self.random.randint(2, 4))]
+        server_count = server_count or self.random.randint(2, 4)
+        self.servers = [self.start_server(f"server-{index}") for index in range(server_count)]
         self.replaced_servers = []
         self.start_leader()
 
@@ -111,13 +112,16 @@ class Simulation:
                 server.lease.finish_read(snapshot)
                 for min_version in waiters + server.lease.take_leased_waiters(self.read_clock(server)):
                     self.check_response(server, min_version, "confirmed responses")
-                for record in (snapshot.publication.current, snapshot.publication.pending):
-                    if record and server.name in record.assignments:
-                        self.advance_load_state(server, record.version, record.assignments[server.name])
+                self.update_load_states(server, snapshot.publication)
                 report = ServerReport(server.name, "", dict(server.load_states), server.lease.acknowledged_version)
                 if snapshot.reports.get(server.instance) != report and self.now >= server.reports_lost_until:
                     yield lambda report=report: self.put_report(server.instance, report)
             yield self.random.random()
+
+    def update_load_states(self, server, publication):
+        for record in (publication.current, publication.pending):
+            if record and server.name in record.assignments:
+                self.advance_load_state(server, record.version, record.assignments[server.name])
 
     def advance_load_state(self, server, version, shard):
         if self.random.random() < 0.7:

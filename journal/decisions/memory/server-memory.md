@@ -1,5 +1,7 @@
 # A server's memory for live events
 
+**Replaced by [declared memory](declared-memory.md).** Commit 53f2f02 has the accounting that this entry describes.
+
 **Problem.** The default replication budget reserved twice a shard's user files for live events. Servers of 19.6 GiB therefore stopped
 replicating everything beyond about 950M events ([replicated-load.md](../../measurements/cluster/replicated-load.md)). Yet nothing held the events within that
 reserve: `serving.live_memory` is 8 GiB on any machine, and an hour at 463,000 events/s takes about 5 GB in each of 8 shards.

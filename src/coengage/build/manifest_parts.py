@@ -41,6 +41,10 @@ class ManifestParts:
         self.models = replace(self.models, list_sample=list_sample)
         self.header = self.header.model_copy(update={"quality": quality})
 
+    def get_stage_bytes(self, stage: str) -> int:
+        """Return the size of the files of `stage` that every server holds."""
+        return sum(file.size for file in self._serving_files.get(stage, ((), ()))[0])
+
     def merge_parts(self) -> Manifest:
         manifest = self._create_manifest(sorted(self._serving_files), self.export_files)
         return manifest.model_copy(update={"models": self.models})

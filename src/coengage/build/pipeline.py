@@ -64,13 +64,14 @@ from coengage.config import Config
 from coengage.config.events import get_weight_unit, list_engagement_types
 from coengage.config.ranking import StoredRanking
 from coengage.core.aggregates import StoredAggregates
-from coengage.core.manifest import Manifest, ModelFiles
+from coengage.core.cluster_counts import get_level_sizes
+from coengage.core.manifest import Manifest, ModelFiles, VersionMemory
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
 from coengage.events.schema import EventSource
 from coengage.graph.pagerank import NodeType
 from coengage.graph.retention import EventLimit
-from coengage.model.quantizer import get_level_sizes
+from coengage.live.version_size import compute_image_bytes, estimate_table_bytes
 
 # Each stage's typical share of a large build's time.
 STAGE_SHARES = {
@@ -250,7 +251,7 @@ def build_graph(
     """Build the graph of the events in `source`. A `budget_scale` below 1 lowers the event, sampling and list budgets.
 
     `previous` is the served version, from which tuning and training start. `server_addresses` also have its sample.
-    `version_memory` is what a server has for the graph and its live state, if `serving.replicated_memory` is unset.
+    `version_memory` is what a server has for the version's files and tables.
     `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
     """
     if config.build.has_custom_encoder:
@@ -290,11 +291,18 @@ def build_graph(
         shard_files=[[] for _ in range(shard_count)],
         export_files=[],
     )
-    parts = ManifestParts(header, version_memory, attribute_count, on_partial_manifest)
+    table_bytes = estimate_table_bytes(header.user_count, header.item_count, shard_count)
+    file_memory = None if version_memory is None else max(version_memory - table_bytes, 0)
+    parts = ManifestParts(header, file_memory, attribute_count, on_partial_manifest)
     with threadpool_limits(1), ThreadPoolExecutor(1) as pool:  # A stage that ends must not lift the BLAS limit.
         replay = pool.submit(tuning_plan.finish)
         _write_outputs(executor, indexed, parts, previous.models if previous else None, server_addresses)
         ranking, tuning = replay.result()
     if aggregates is not source:
         executor.store.delete_files(aggregates.files)
-    return parts.merge_parts().model_copy(update={"ranking": StoredRanking.model_validate(ranking), "tuning": tuning})
+    manifest, list_bytes = parts.merge_parts(), parts.get_stage_bytes("item-lists")
+    image_bytes = max(compute_image_bytes(manifest, shard) for shard in range(shard_count))
+    memory = VersionMemory(table_bytes, list_bytes, image_bytes - list_bytes, version_memory)
+    return manifest.model_copy(
+        update={"ranking": StoredRanking.model_validate(ranking), "tuning": tuning, "memory": memory}
+    )

@@ -21,19 +21,14 @@ _TUNING_BYTES_PER_EVENT, _TUNING_BYTES_PER_ID_BYTE = 700, 7
 
 _EVENTS_PER_THREAD = 200_000_000  # About 15 minutes of a build.
 DISK_BYTES_PER_EVENT = 250  # On the workers: two copies of two builds' aggregates, and the files of three builds.
-_SERVER_BYTES_PER_EVENT = 14  # Histories then take about half of a version's memory.
 _MIN_DEFAULT_EVENT_BUDGET = 100_000_000
 EVENTS_PER_USER = 160  # See journal/decisions/build/default-event-budget.md.
 _MIN_DAYS_OF_EVENTS = 3  # The last day's events always stay, and must leave room for older ones.
 
 
-def derive_event_budget(worker_thread_count: int, worker_disk_bytes: float, version_memory_bytes: float) -> int:
-    """Return the events that a cluster can carry. `version_memory_bytes` is the sum over one server of each shard."""
-    budget = min(
-        worker_thread_count * _EVENTS_PER_THREAD,
-        worker_disk_bytes / DISK_BYTES_PER_EVENT,
-        version_memory_bytes / _SERVER_BYTES_PER_EVENT,
-    )
+def derive_event_budget(worker_thread_count: int, worker_disk_bytes: float) -> int:
+    """Return the events that the workers can carry."""
+    budget = min(worker_thread_count * _EVENTS_PER_THREAD, worker_disk_bytes / DISK_BYTES_PER_EVENT)
     return max(int(budget), _MIN_DEFAULT_EVENT_BUDGET)
 
 

@@ -13,7 +13,13 @@ from typing import get_args
 import click
 
 from coengage.cli.current_settings import get_certificate_names, get_role, read_current_settings, read_node_configs
-from coengage.cli.node_files import SHARED_CONFIG_NAME, override_config, remove_unused_settings, write_config
+from coengage.cli.node_files import (
+    SHARED_CONFIG_NAME,
+    override_config,
+    remove_unused_settings,
+    share_host,
+    write_config,
+)
 from coengage.cli.options import LocalPath
 from coengage.config import Config, parse_config, read_config_values
 from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope, compute_majority
@@ -178,6 +184,8 @@ def _plan_nodes(shared: Config, hosts_by_role: dict[str, list[str]], existing: l
         if get_role(node) == "server":
             used_ports[node.host].add(node.http_port)
     node_counts = collections.Counter(itertools.chain((node.host for node in existing), *hosts_by_role.values()))
+    server_counts = collections.Counter(node.host for node in existing if get_role(node) == "server")
+    server_counts.update(hosts_by_role.get("server", ()))
     for role in get_args(Role):
         free_names = (name for index in itertools.count() if (name := f"{role}-{index}") not in names)
         for host, name in zip(hosts_by_role.get(role, ()), free_names, strict=False):
@@ -185,8 +193,8 @@ def _plan_nodes(shared: Config, hosts_by_role: dict[str, list[str]], existing: l
             values = {"name": name, "host": host, "port": port, "data_directory": shared.node.data_directory / name}
             if role == "server":
                 values["http_port"] = _allocate_ports(used_ports[host], shared.node.http_port, 1)
-                serving = {"processes": shared.serving.processes or 1} if node_counts[host] > 1 else {}
-                yield override_config(shared, node=values, serving=serving)
+                config = override_config(shared, node=values)
+                yield share_host(config, server_counts[host], node_counts[host]) if node_counts[host] > 1 else config
             else:
                 yield override_config(shared, node=values, security={"api_keys": {}})
 

@@ -56,6 +56,9 @@ def print_status(status: dict[str, Any]) -> None:
             click.echo(f"       without {event_count:,} events of the removed type {format_cell(event_type)}")
         if status["replicated_list_share"] is not None:
             click.echo(f"       {status['replicated_list_share']:.0%} of the item lists are on every server")
+        if (memory := status["memory"]) and memory["limit"]:
+            size_mib = (memory["table_bytes"] + memory["item_list_bytes"] + memory["unprunable_bytes"]) >> 20
+            click.echo(f"       {size_mib:,} of {memory['limit'] >> 20:,} MiB per server")
         _print_history(status)
         click.echo(f"Pool:  {'DEGRADED' if status['pool_degraded'] else 'current'}")
     build = status["build"]

@@ -1,11 +1,15 @@
 """The [serving] section."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from pydantic import ByteSize, Field
+from pydantic import ByteSize, Field, StringConstraints
 
 from coengage.config.base import Duration, Section
 from coengage.core.slots import SLOT_COUNT
+
+MAX_LIVE_MEMORY = 64 << 30
+_Percentage = Annotated[str, StringConstraints(pattern=r"^(100|[1-9][0-9]?(\.[0-9]+)?)%$")]
+MemoryLimit = _Percentage | Annotated[ByteSize, Field(ge=256 << 20)]
 
 
 class ServingConfig(Section):
@@ -21,8 +25,12 @@ class ServingConfig(Section):
     """How long an event keeps its user in the active pool."""
     pool_max_lag: Duration = 1.0
     """Lag behind the log after which responses report a degraded pool."""
-    live_memory: ByteSize = Field(default=ByteSize(8 << 30), ge=64 << 20, le=64 << 30)
-    """Limit on a server's live events and new IDs per version, 64MiB to 64GiB. Beyond it, the pool is degraded."""
+    memory: MemoryLimit = "100%"
+    """A server's memory limit: a size, or a share of its machine or cgroup. `up` and `init` set it on shared hosts."""
+    live_memory: ByteSize | None = Field(default=None, ge=64 << 20, le=MAX_LIVE_MEMORY)
+    """Limit on a server's live events per version, 64MiB to 64GiB. Unset, it follows `memory`."""
+    resident_versions: int | None = Field(default=None, ge=1, le=2)
+    """How many versions a server's graph memory must hold. Unset, it becomes 1 once every shard has 4 replicas."""
     replicated_memory: ByteSize | None = None
     """The most bytes of one version that every server holds, such as "4GiB". Unset, it follows their memory."""
     standby_duration: Duration = 900.0
@@ -35,3 +43,9 @@ class ServingConfig(Section):
     """How long a connection without requests stays open. It must exceed a load balancer's keep-alive timeout."""
     client_timeout: Duration = 10.0
     """How long a client may stall while it sends a request or reads a response."""
+
+    def compute_memory_limit(self, total_bytes: int) -> int:
+        """Return `memory` in bytes, on a machine or in a cgroup with `total_bytes`."""
+        if isinstance(self.memory, str):
+            return int(total_bytes * float(self.memory.removesuffix("%")) / 100)
+        return min(int(self.memory), total_bytes)

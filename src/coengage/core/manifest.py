@@ -61,6 +61,21 @@ class Tuning:
     cut_time_ms: int
 
 
+@dataclass(frozen=True)
+class VersionMemory:
+    """The bytes that a version takes on a server of its largest shard."""
+
+    table_bytes: int  # See `estimate_table_bytes`.
+    item_list_bytes: int
+    unprunable_bytes: int  # Of all other files.
+    limit: int | None  # What the smallest server had for the version.
+    limits_events: bool = False  # The event budget binds, and follows from `limit`.
+
+    @property
+    def total_bytes(self) -> int:
+        return self.table_bytes + self.item_list_bytes + self.unprunable_bytes
+
+
 class Manifest(BaseModel, frozen=True):
     """A graph's files and provenance. A version number is assigned only at publication."""
 
@@ -82,6 +97,7 @@ class Manifest(BaseModel, frozen=True):
     replicated_memory: int | None = None  # The budget for `common_files`, if the build had one.
     replicated_list_share: float | None = None  # Of the item lists' bytes. Unknown for a graph of release 0.4.0.
     rows_read: RowTotals | None = None  # Unknown for `Recommender.fit`, and for a graph of release 0.4.0.
+    memory: VersionMemory | None = None  # Unknown up to release 0.5.1.
     history_complete: bool = True  # If False, events before `rows_read.first_offset` may be missing.
     event_budget: int | None = None
     is_budget_binding: bool = False

@@ -5,28 +5,11 @@ import math
 import os
 from collections.abc import Iterator
 from pathlib import Path, PurePosixPath
-from typing import NamedTuple
 
 import psutil
 
-from coengage.core.errors import UnavailableError
-
 _ROOT = Path("/")
-_USABLE_SHARE = 0.95
-SERVING_MARGIN = 64 << 20  # Stays available for requests, hides and deletions.
-LOADING_MARGIN = 2 * SERVING_MARGIN  # So the next version is refused before the served one drops anything.
-_PROCESS_BYTES = 1 << 30  # A server's interpreters, kernels and buffers.
-# For cgroup v2 and v1: the files of the limit and of the usage, and the prefix of the keys in memory.stat.
-_MEMORY_FILES = [("memory.max", "memory.current", ""), ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_")]
-
-
-class MemoryShortageError(UnavailableError):
-    """A server refuses a version that doesn't fit."""
-
-
-class Memory(NamedTuple):
-    total_bytes: int
-    available_bytes: int  # Includes the page cache, which the kernel can reclaim.
+_MEMORY_LIMIT_NAMES = "memory.max", "memory.limit_in_bytes"  # For cgroup v2 and v1.
 
 
 def read_core_count(root: Path = _ROOT) -> int:
@@ -40,31 +23,23 @@ def read_core_count(root: Path = _ROOT) -> int:
     return min(counts)
 
 
-def read_memory(root: Path = _ROOT) -> Memory:
-    machine = psutil.virtual_memory()
-    total_bytes, available_bytes = machine.total, machine.available
+def read_machine_memory() -> int:
+    return int(psutil.virtual_memory().total)
+
+
+def read_memory_limit(root: Path = _ROOT) -> int:
+    limits = [read_machine_memory()]
     for directory in _list_cgroups(root, "memory"):
-        for limit_name, usage_name, prefix in _MEMORY_FILES:
+        for name in _MEMORY_LIMIT_NAMES:
             with contextlib.suppress(OSError, ValueError):  # Without a limit, the file is missing or holds "max".
-                limit, usage = (int((directory / name).read_text()) for name in (limit_name, usage_name))
-                statistics = dict(map(str.split, (directory / "memory.stat").read_text().splitlines()))
-                cached = sum(int(statistics.get(prefix + key, 0)) for key in ("active_file", "inactive_file"))
-                total_bytes, available_bytes = min(total_bytes, limit), min(available_bytes, limit - usage + cached)
-    return Memory(total_bytes, max(available_bytes, 0))
+                limits.append(int((directory / name).read_text()))
+    return min(limits)
 
 
-def check_available_memory(size: int, purpose: str) -> None:
-    """Raise MemoryShortageError unless a server can take `size` bytes for `purpose`."""
-    if size > (available_size := max(read_memory().available_bytes - LOADING_MARGIN, 0)):
-        raise MemoryShortageError(
-            f"{purpose} needs {size >> 20} MiB of memory, but {available_size >> 20} are available"
-            ": lower serving.replicated_memory or raise serving.shards"
-        )
-
-
-def compute_version_memory(total_bytes: float) -> int:
-    """Return the bytes that a server with `total_bytes` has for each of two versions, live state included."""
-    return max(int(_USABLE_SHARE * total_bytes) - _PROCESS_BYTES, 0) // 2
+def read_private_memory() -> int:
+    """Return the resident bytes of this process that belong to no file."""
+    memory = psutil.Process().memory_info()
+    return int(memory.rss - memory.shared)
 
 
 def _list_cgroups(root: Path, controller: str) -> Iterator[Path]:

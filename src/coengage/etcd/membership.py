@@ -14,7 +14,7 @@ from coengage.config.cluster import Role
 from coengage.config.usage import compute_setting_digests, get_sharing_roles
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import process_membership
-from coengage.core.resources import read_memory
+from coengage.core.resources import read_machine_memory
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.etcd.poll_timing import get_aligned_delay
 
@@ -38,7 +38,9 @@ class NodeInfo(msgspec.Struct, frozen=True):
     started_at: float  # Unix seconds.
     fault: str | None = None  # Why the running node can't do its job, such as "disk is full".
     format_version: int = FORMAT_VERSION
-    memory_bytes: int = 0  # Of the machine, or the limit of the node's cgroup.
+    memory_bytes: int = 0  # Of the machine.
+    memory_limit: int = 0  # Only of a server, like `graph_memory`. See MemoryDivision.
+    graph_memory: int = 0
     thread_count: int = 0  # Only of a worker.
     disk_bytes: int = 0  # Only of a worker: its files and its disk's free space, at its start.
     stray_paths: tuple[str, ...] = ()  # Since format version 2. See ProcessMembership.
@@ -46,6 +48,10 @@ class NodeInfo(msgspec.Struct, frozen=True):
     crash_count: int = 0  # Consecutive earlier processes that ended without leaving, soon after their start.
     setting_digests: dict[str, str] | None = None  # See compute_setting_digests. Since format version 2.
     event_types: tuple[str, ...] = ()  # Only of a server. Since format version 2.
+
+    @property
+    def host(self) -> str:
+        return self.address.rpartition(":")[0]
 
 
 class Members(NamedTuple):
@@ -124,7 +130,7 @@ class Registration:
         self.is_registered = asyncio.Event()  # Until then, another running node may have this node's name.
         self._etcd = etcd
         self._node = NodeInfo(
-            config.node.name, role, config.node.address, time.time(), memory_bytes=read_memory().total_bytes
+            config.node.name, role, config.node.address, time.time(), memory_bytes=read_machine_memory()
         )
         event_types = tuple(config.events.weights) if role == "server" else ()
         self._node = msgspec.structs.replace(

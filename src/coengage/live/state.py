@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.resources import check_available_memory
 from coengage.index.shard_files import ShardFiles
 from coengage.jit.memory import (
     HUGE_PAGE_SIZE,
@@ -46,7 +45,7 @@ MIN_ITEM_ARENA_SIZE = 8 << 30  # Every version holds all registered and hidden I
 MAX_COUNTER_COUNT = 1 << 23
 _EXPECTED_NEW_ITEM_COUNT = 1 << 20
 _MIN_NEW_ITEM_QUEUE_COUNT = 2048
-_MAX_UNCODED_CLUSTER_COUNT = 4096
+MAX_UNCODED_CLUSTER_COUNT = 4096
 _ARENA_BYTES_PER_BUCKET = 2048
 _MIN_BYTES_PER_NEW_ITEM = 16
 
@@ -89,6 +88,10 @@ def _round_up_to_power_of_two(count: int) -> int:
     return 1 << (count - 1).bit_length()
 
 
+def get_item_queue_count(item_count: int) -> int:
+    return min(_round_up_to_power_of_two(item_count + _MIN_NEW_ITEM_QUEUE_COUNT), MAX_QUEUE_COUNT)
+
+
 def map_live_state(
     files: ShardFiles, shard: int, path: Path | None, pool_window: float, live_bytes: int
 ) -> tuple[LiveState, list[NDArray[np.uint8]]]:
@@ -100,7 +103,7 @@ def map_live_state(
         branch_count=files.branch_count,
         window=min(math.ceil(pool_window), MAX_WINDOW),
         first_uncoded_cluster=files.cluster_count + -files.cluster_count % files.branch_count,
-        uncoded_cluster_count=min(files.cluster_count, _MAX_UNCODED_CLUSTER_COUNT),
+        uncoded_cluster_count=min(files.cluster_count, MAX_UNCODED_CLUSTER_COUNT),
     )
     cluster_count = pool.first_uncoded_cluster + pool.uncoded_cluster_count
     pool.queue_count = STRIPE_COUNT * cluster_count
@@ -109,7 +112,7 @@ def map_live_state(
     item_arena_size = max(arena_size, MIN_ITEM_ARENA_SIZE)
     new_item_count = min(item_arena_size // _MIN_BYTES_PER_NEW_ITEM, MAX_NEW_ITEM_COUNT)
     counter_count = min(_round_up_to_power_of_two(item_count + _EXPECTED_NEW_ITEM_COUNT), MAX_COUNTER_COUNT)
-    queue_count = min(_round_up_to_power_of_two(item_count + _MIN_NEW_ITEM_QUEUE_COUNT), MAX_QUEUE_COUNT)
+    queue_count = get_item_queue_count(item_count)
     queue_layout = int, QUEUE_LENGTH * queue_count, QUEUE_LENGTH * queue_count
     user_bucket_count = _round_up_to_power_of_two(max(bucket_count, user_count // 2))
     attribute_layout = describe_layout(item_count, item_count + new_item_count, live_bytes)
@@ -191,9 +194,8 @@ def _map_regions(sizes: dict[str, NDArray[np.int64]], path: Path | None) -> dict
         file.truncate(offsets[-1])
     memory = map_aligned_file(path, writable=True)
     if previous_size == 0:  # Later mappings get the file's huge pages without a request.
-        check_available_memory(sum(int(dense_size) for _, dense_size in sizes.values()), "the live state")
         for (_, dense_size), offset in zip(sizes.values(), offsets, strict=False):
             allocate_huge_pages(memory[offset:][: round(dense_size / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
-            # Without huge pages, one frame of activities could otherwise allocate all of these pages after the check.
+            # Without huge pages, these pages would otherwise count as free live memory until their first use.
             memory[offset:][: dense_size : mmap.PAGESIZE].sum()
     return {name: memory[offset:][:size] for (name, (size, _)), offset in zip(sizes.items(), offsets, strict=False)}

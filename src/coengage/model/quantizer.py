@@ -9,17 +9,15 @@ import faiss
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.rows import NO_INDEX
 from coengage.jit.compile import compile_kernel
 from coengage.model.encoder import normalize_rows
 
 NO_CODE = NO_INDEX
 PROBE_COUNT = 4
-MIN_CLUSTER_SIZE, MAX_CLUSTER_SIZE = 64, 256  # Of the mean, which grows with the square root of the user count.
-MAX_CLUSTERS = 250_000
 CAPACITY_FACTOR = 4  # Above this multiple of the mean size, a cluster passes users to related clusters.
 SAMPLES_PER_CENTROID = 128
-_MAX_BRANCHES = 250
 _BATCH_SIZE = 1024
 _MAX_SAMPLE_SIZE = 1_000_000
 _MIN_BEAM_WIDTH, _MAX_BEAM_WIDTH = 3, 16  # First-level clusters whose second level is searched.
@@ -137,14 +135,6 @@ def _group_positions(labels: NDArray[np.uint32], label_count: int) -> list[NDArr
     """Return the positions at which each label occurs in the flattened `labels`."""
     boundaries = np.cumsum(np.bincount(labels.ravel(), minlength=label_count))[:-1]
     return np.split(np.argsort(labels.ravel().astype(np.uint16), kind="stable"), boundaries)
-
-
-def get_level_sizes(user_count: int) -> tuple[int, int]:
-    """Return the number of first-level centroids, and of second-level centroids under each."""
-    cluster_size = min(max(math.isqrt(user_count) // 2, MIN_CLUSTER_SIZE), MAX_CLUSTER_SIZE)
-    cluster_count = min(max(user_count // cluster_size, 1), MAX_CLUSTERS)
-    branch_count = min(max(math.isqrt(cluster_count) // 2, 1), _MAX_BRANCHES)
-    return cluster_count // branch_count, branch_count
 
 
 def find_parents(first_level: NDArray[np.float32], vectors: NDArray[np.float32], count: int) -> NDArray[np.uint32]:

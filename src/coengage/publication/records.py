@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 from coengage.core.aggregates import StoredAggregates
-from coengage.core.manifest import GraphQuality, RetainedEvents, RowTotals
+from coengage.core.manifest import GraphQuality, RetainedEvents, RowTotals, VersionMemory
 from coengage.publication.progress import StageProgress
 
 
@@ -33,6 +33,7 @@ class GraphSummary:
     retained_events: dict[str, RetainedEvents] = field(default_factory=dict, hash=False)
     quality: GraphQuality = field(default_factory=GraphQuality)
     event_weights: dict[str, float] = field(default_factory=dict, hash=False)  # Empty up to release 0.5.0.
+    memory: VersionMemory | None = None
 
 
 class VersionRecord(msgspec.Struct, frozen=True):
@@ -73,9 +74,8 @@ class ShardLoadState(msgspec.Struct, frozen=True):
     phase: Literal["loading", "mapped", "ready"] = "loading"
     error: str | None = None  # The cause of the last failed attempt, until one succeeds.
     malformed: bool = False  # The files match their checksums, but fail validation.
-    # If the version would fit without the current one: the number of peers that read the current one's activities here.
-    unload_cost: int | None = None
     is_error_transient: bool = False  # The failed attempts span less than REJECTION_TIMEOUT.
+    needs_unload: bool = False  # The files are on the disk, and the version doesn't fit beside the current one.
 
 
 class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings"}):
@@ -86,7 +86,6 @@ class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings
     load_states: dict[int, ShardLoadState] = {}  # By version.
     acknowledged_version: int = 0  # The pending version for whose switch the server gave up its lease.
     leaving: bool = False
-    replay_version: int = 0  # Its live state lacks rows that would now fit, so its graph should be published again.
 
 
 @dataclass(frozen=True)
@@ -150,6 +149,7 @@ class BuildStatus:
     last_build_seconds: float | None = None  # From the cut to the publication.
     full_budget_seconds: float | None = None  # The estimated duration of a build with budget_scale=1.
     default_event_budget: int = 0
+    swap_shard_count: int = 0  # With this shard count, an unset `serving.resident_versions` is 1.
     stages: list[StageProgress] = field(default_factory=list)
     completed_request_id: int = 0
     failed_request_id: int = 0  # The newest request whose build has failed. A retry counts as a scheduled build.
@@ -188,6 +188,7 @@ class BuildInputs:
     version_memory: int | None
     attribute_count: int
     served_node_counts: tuple[int, int] | None = None  # Users and items with a used event, if the summary lacks that.
+    is_memory_budget: bool = False  # `event_budget` follows from `version_memory`.
 
 
 @dataclass(frozen=True)

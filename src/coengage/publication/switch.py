@@ -6,9 +6,9 @@ observed snapshot, never from a write's reply, so a write that is lost or applie
 See journal/decisions/publication/version-switch.md.
 """
 
-from collections import Counter
 from collections.abc import Collection, Hashable
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -21,13 +21,17 @@ from coengage.publication.records import (
     Snapshot,
     VersionRecord,
 )
+from coengage.publication.swap import select_unloading_servers
 
 LEASE_SECONDS = 5.0  # Longer than an etcd election, so that one refuses no request.
 LEASE_WAIT_SECONDS = LEASE_SECONDS * 1.1  # Allows for different clock rates.
 EVICTION_TIMEOUT = 3.0  # For a server that is not a member, or doesn't react to a pending version.
 REASSIGNMENT_TIMEOUT = 5.0  # For a shard without a server.
 LOAD_ERROR_TIMEOUT = 5.0  # For a server whose attempts to load fail.
-STRAGGLER_TIMEOUT = 60.0  # For a slow server, at least, once all shards are ready elsewhere.
+# Once half of each shard's replicas are ready, the others get this time, or this share of the publication's time.
+SECOND_HALF_TIMEOUT, _SECOND_HALF_SHARE = 15.0, 0.2
+STRAGGLER_TIMEOUT = 60.0  # For half of the replicas, at least, once each shard has a ready one.
+SPARE_REPLICA_TIMEOUT = 900.0  # For a missing server, before a swap takes a shard's last replica out of service.
 REJECTION_TIMEOUT = 20.0  # For a pending version with a shard that no server can load.
 LOAD_TIMEOUT = 3600.0
 RETRACTED_REJECTION = "the graph may hold events that were retracted since its log cut"
@@ -112,11 +116,14 @@ class SwitchStateMachine:
         assignments = extend_assignments(record.assignments, self._servers, record.graph.shard_count)
         return replace(record, assignments=assignments)
 
-    def _group_load_states(self, record: VersionRecord) -> list[list[ShardLoadState]]:
-        """Return the load_states of each shard's servers."""
+    def _group_load_states(
+        self, record: VersionRecord, names: Collection[str] | None = None
+    ) -> list[list[ShardLoadState]]:
+        """Return the load states of each shard's servers, or of those among `names`."""
         groups: list[list[ShardLoadState]] = [[] for _ in range(record.graph.shard_count)]
         for name, load_state in self._get_load_states(record).items():
-            groups[record.assignments[name]].append(load_state)
+            if names is None or name in names:
+                groups[record.assignments[name]].append(load_state)
         return groups
 
     def _get_load_states(self, record: VersionRecord) -> dict[str, ShardLoadState]:
@@ -128,7 +135,7 @@ class SwitchStateMachine:
     def _detect_lost_shard(self, publication: PublicationState) -> bool:
         current = publication.current
         if current is None or self._covers_all_shards(self._group_load_states(current)):
-            return False  # Also if the servers refuse a replay, for lack of memory.
+            return False
         return any(
             group and all(load_state.error and load_state.phase == "loading" for load_state in group)
             for record in (current, publication.pending)
@@ -151,8 +158,7 @@ class SwitchStateMachine:
         )
 
     def _needs_replay(self, record: VersionRecord) -> bool:
-        is_requested = any(report.replay_version == record.version for report in self._servers.values())
-        return is_requested or record.get_retraction_bound() < self.retraction_offset
+        return record.get_retraction_bound() < self.retraction_offset
 
     def _advance_publication(self, publication: PublicationState, proposal: Proposal | None) -> PublicationState:
         current, pending = publication.current, publication.pending
@@ -171,16 +177,14 @@ class SwitchStateMachine:
             or self._needs_replay(pending)
         ):
             return self._propose_graph(publication, graph)
-        groups = self._group_load_states(pending)
-        if rejection := self._find_rejection(pending.version, groups):
+        if rejection := self._find_rejection(publication, pending):
             return _settle_proposal(publication, proposal, rejection)
-        if not self._covers_all_shards(groups):
-            # An announcement is never withdrawn, because its acknowledgements would remain.
-            if publication.switching:
-                return self._propose_graph(publication, graph)
-            return self._select_unloading_servers(publication, pending)
+        is_covered = self._covers_all_shards(self._group_load_states(pending))
         if not publication.switching:
-            return replace(publication, switching=self._should_announce(pending.version, groups))
+            publication = self._select_unloading_servers(publication, pending)
+            return replace(publication, switching=is_covered and self._should_announce(publication, pending))
+        if not is_covered:  # An announcement is never withdrawn, because its acknowledgements would remain.
+            return self._propose_graph(publication, graph)
         if not self._have_leases_ended(pending.version):
             return publication
         previous = publication.previous if current and current.graph == graph else current
@@ -195,53 +199,65 @@ class SwitchStateMachine:
         return replace(_drop_pending(publication), pending=pending, last_version=pending.version)
 
     def _select_unloading_servers(self, publication: PublicationState, pending: VersionRecord) -> PublicationState:
-        """For each shard of `pending` that no server can load, select one whose current shard has another replica."""
-        if publication.current is None:
+        current, names, pending_states = (
+            publication.current,
+            publication.unloading_servers,
+            self._get_load_states(pending),
+        )
+        if current is None or not any(state.needs_unload for state in pending_states.values()):
             return publication
-        names, current_states = publication.unloading_servers, self._get_load_states(publication.current)
-        pending_states = self._get_load_states(pending)
-        for shard in sorted({state.shard for state in pending_states.values() if state.unload_cost is not None}):
-            group = {name: state for name, state in pending_states.items() if state.shard == shard}
-            ready_shards = {  # A server that has not reacted to `pending` may be paused.
-                name: state.shard
-                for name, state in current_states.items()
-                if state.phase == "ready" and name not in names and pending.version in self._servers[name].load_states
-            }
-            replica_counts = Counter(ready_shards.values())
-            candidates = [
-                (state.unload_cost, name)
-                for name, state in group.items()
-                if state.unload_cost is not None and name in ready_shards and replica_counts[ready_shards[name]] > 1
-            ]
-            if candidates and all(state.error and name not in names for name, state in group.items()):
-                names += (min(candidates)[1],)
-        return replace(publication, unloading_servers=names)
+        is_covered = self._covers_all_shards(self._group_load_states(pending))
+        select = partial(
+            select_unloading_servers, names, self._get_load_states(current), pending_states, is_covered=is_covered
+        )
+        if (added_names := select(may_stop_reads=False)) is None:
+            # A server that is down or is still downloading may make the interruption unnecessary.
+            is_complete = current.assignments.keys() <= self._servers.keys() and all(
+                state.needs_unload or state.phase != "loading" for state in pending_states.values()
+            )
+            if is_complete or self._measure_duration("no spare replica", pending.version) >= SPARE_REPLICA_TIMEOUT:
+                added_names = select(may_stop_reads=True)
+        return replace(publication, unloading_servers=(*names, *(added_names or ())))
 
-    def _find_rejection(self, version: int, groups: list[list[ShardLoadState]]) -> str | None:
+    def _find_rejection(self, publication: PublicationState, pending: VersionRecord) -> str | None:
+        version, groups = pending.version, self._group_load_states(pending)
         if self._measure_duration("pending", version) >= LOAD_TIMEOUT:
             return f"the servers did not load version={version} within {LOAD_TIMEOUT:.0f} s"
+        unloading_groups = self._group_load_states(pending, publication.unloading_servers)
         for shard, group in enumerate(groups):
             if malformed := [load_state.error for load_state in group if load_state.malformed]:
                 return malformed[0]
-            is_unloadable = all(load_state.error for load_state in group)
+            # A version that fails on the first half must not take the other half out of service too.
+            attempts = [*unloading_groups[shard], *(state for state in group if not state.needs_unload)]
+            is_unloadable = all(load_state.error for load_state in (attempts if unloading_groups[shard] else group))
             is_overdue = is_unloadable and self._measure_duration("unloadable", version, shard) >= REJECTION_TIMEOUT
             if is_overdue and not any(load_state.is_error_transient for load_state in group):  # A retry can be slow.
-                cause = group[0].error if group else f"server_count={len(self._servers)}, shard_count={len(groups)}"
+                cause = attempts[0].error if group else f"server_count={len(self._servers)}, shard_count={len(groups)}"
                 return f"no server can load shard={shard}: {cause}"
         return None
 
     def _covers_all_shards(self, groups: list[list[ShardLoadState]]) -> bool:
         return all(any(load_state.phase == "ready" for load_state in group) for group in groups)
 
-    def _should_announce(self, version: int, groups: list[list[ShardLoadState]]) -> bool:
-        """Decide whether the switch would be short and keep all servers in service. Safety doesn't depend on it."""
-        covered_seconds = self._measure_duration("covered", version)
-        if covered_seconds >= max(STRAGGLER_TIMEOUT, self._measure_duration("pending", version) / 2):
+    def _should_announce(self, publication: PublicationState, pending: VersionRecord) -> bool:
+        """Decide whether the switch would be short and keep the servers in service. Safety doesn't depend on it."""
+        version, current = pending.version, publication.current
+        pending_seconds = self._measure_duration("pending", version)
+        if self._measure_duration("covered", version) >= max(STRAGGLER_TIMEOUT, pending_seconds / 2):
             return True
-        pending = [load_state for group in groups for load_state in group if load_state.phase != "ready"]
-        if not all(load_state.error for load_state in pending):
-            return False
-        if pending and self._measure_duration("failing", version) < LOAD_ERROR_TIMEOUT:
+        if current and not self._covers_all_shards(self._group_load_states(current)):
+            return True
+        awaited = [
+            state
+            for name, state in self._get_load_states(pending).items()
+            if state.phase != "ready" and (name in publication.unloading_servers or not state.needs_unload)
+        ]
+        if not all(state.error for state in awaited):
+            groups = self._group_load_states(pending)
+            is_half_ready = all(2 * sum(state.phase == "ready" for state in group) >= len(group) for group in groups)
+            timeout = max(SECOND_HALF_TIMEOUT, _SECOND_HALF_SHARE * pending_seconds)
+            return is_half_ready and self._measure_duration("half ready", version) >= timeout
+        if awaited and self._measure_duration("failing", version) < LOAD_ERROR_TIMEOUT:
             return False
         return self._now >= self._evicted_lease_deadline
 

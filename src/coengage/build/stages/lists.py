@@ -18,6 +18,7 @@ from coengage.build.tables import (
     read_messages,
     select_columns,
 )
+from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.files import FileReference
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
@@ -39,7 +40,6 @@ from coengage.index.encoders import (
 )
 from coengage.index.formats import POPULAR_LENGTH, ItemCounts
 from coengage.index.histories import CountLevels
-from coengage.model.quantizer import get_level_sizes
 
 UserRows = TypeVar("UserRows", Histories, EventFingerprints, CountLevels)
 

@@ -29,6 +29,7 @@ from coengage.build.tables import (
     write_shuffle,
 )
 from coengage.config.build import BuildConfig
+from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.manifest import ModelFiles
 from coengage.core.row_gather import copy_rows
@@ -51,7 +52,6 @@ from coengage.model.quantizer import (
     SAMPLES_PER_CENTROID,
     Quantizer,
     find_parents,
-    get_level_sizes,
     get_sample_size,
     train_first_level,
     train_second_level,

@@ -10,6 +10,7 @@ from coengage.build.executor import Store
 from coengage.build.stages.indexes import Nodes
 from coengage.build.stages.lists import ListInputs, ListResult
 from coengage.build.tables import read_columns
+from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.files import FileReference
 from coengage.core.rows import Rows
 from coengage.graph.packing import concatenate_rows
@@ -17,7 +18,6 @@ from coengage.graph.pagerank import NodeType
 from coengage.graph.sorting import sort_lexically
 from coengage.index.encoders import encode_hot_lists
 from coengage.index.lists import choose_index_bits, get_list_size
-from coengage.model.quantizer import get_level_sizes
 
 # The lists of about 1% of the items, which get a large share of the reads, have priority over the item IDs.
 _HOT_BYTE_SHARE = 0.04

@@ -26,8 +26,9 @@ from coengage.build.stages.replication import (
     plan_replication,
 )
 from coengage.config import Config
+from coengage.core.cluster_counts import get_level_sizes
+from coengage.core.memory_division import divide_memory
 from coengage.core.slots import SLOT_COUNT
-from coengage.etcd.membership import NodeInfo
 from coengage.graph.budgets import get_list_budget
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import choose_index_bits, get_list_size
@@ -35,8 +36,6 @@ from coengage.jit.types import UInt32, get_size
 from coengage.live.counters import ItemCounter
 from coengage.live.state import MAX_COUNTER_COUNT, UserActivity
 from coengage.live.user_events import LiveEvent
-from coengage.model.quantizer import get_level_sizes
-from coengage.roles.controller.server_memory import estimate_version_memory
 from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND
 
 Terms = dict[str, float]
@@ -113,19 +112,17 @@ class Scenario:
 
     @cached_property
     def version_memory(self) -> int:
-        return (
-            estimate_version_memory([NodeInfo("", "server", "", 0, memory_bytes=int(self.machine.memory_bytes))]) or 0
-        )
+        process_bytes = int(_PROCESS_BYTES * (1 + self.layout.process_count))
+        return divide_memory(int(self.machine.memory_bytes), process_bytes).graph_bytes // 2
 
     @cached_property
     def event_budget(self) -> float:
         thread_count = self.layout.worker_count * self.machine.core_count
-        memory_bytes = self.layout.shard_count * self.version_memory
         workload, last_day_count = self.workload, self.count_retained_events(0)
         user_budget = max(
             derive_user_budget(workload.user_count, last_day_count, self.read_event_count), workload.min_event_count
         )
-        return self.layout.event_budget or min(derive_event_budget(thread_count, math.inf, memory_bytes), user_budget)
+        return self.layout.event_budget or min(derive_event_budget(thread_count, math.inf), user_budget)
 
     def count_retained_events(self, event_budget: float) -> float:
         """The last day's events stay even beyond the budget."""

@@ -9,9 +9,9 @@ from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.plan import DISK_BYTES_PER_EVENT, EVENTS_PER_USER
 from coengage.cli.capacity.model import LOG_BYTES_PER_EVENT, SECONDS_PER_DAY, Layout, Machine, Scenario, Workload
 from coengage.config.events import LogConfig
-from coengage.config.serving import ServingConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.slots import SLOT_COUNT
+from coengage.live.state import DEFAULT_LIVE_BYTES
 
 WORKER_COUNTS = *range(2, 41), *range(44, 81, 4), 96, 128, 192, 256, 384, 512, 1024
 _SERVING_FILES = "user_list", "user_id", "item_list", "item_id", "common"
@@ -112,7 +112,7 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         layout.shard_count,
         layout.process_count,
         layout.task_memory,
-        max(round(scenario.live_event_bytes / _MAX_MEMORY_UTILIZATION), int(ServingConfig().live_memory)),
+        max(round(scenario.live_event_bytes / _MAX_MEMORY_UTILIZATION), DEFAULT_LIVE_BYTES),
         workload.refresh_seconds,
         round(workload.history_event_count),
         round(scenario.event_budget),

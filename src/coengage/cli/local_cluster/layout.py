@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from coengage.cli.node_files import override_config
+from coengage.cli.node_files import override_config, share_host
 from coengage.config import Config
 from coengage.config.cluster import PORTS_PER_NODE, Role
 from coengage.core.errors import CorruptFileError, InvalidInputError
@@ -89,7 +89,7 @@ def plan_nodes(options: LocalClusterOptions, base: Config, socket_directory: Pat
         "etcd_socket_directory": socket_directory,
     }
     shared = override_config(base, cluster=cluster, serving={"shards": shard_count})
-    server_base = override_config(shared, serving={"processes": base.serving.processes or 1})
+    server_base = share_host(shared, counts["server"], len(nodes))
     configs = []
     for (role, index), port in zip(nodes, ports, strict=True):
         name = f"{role}-{index}"

@@ -16,7 +16,7 @@ import structlog
 from coengage.config import Config
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
-from coengage.core.resources import read_memory
+from coengage.core.resources import read_memory_limit
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
 from coengage.events.attributes import ATTRIBUTE_SCHEMA
@@ -87,7 +87,7 @@ class LogTailer:
     def subscribe(self, slots: range, log_offset: int) -> "Subscription":
         """Subscribe to the events above `log_offset` or within the pool window."""
         storage_nodes = self._config.cluster.storage_nodes
-        group_bytes = _GROUP_MEMORY_SHARE * read_memory().total_bytes
+        group_bytes = _GROUP_MEMORY_SHARE * self._config.serving.compute_memory_limit(read_memory_limit())
         event_reader = TailEventReader(self._etcd, self._files, storage_nodes, slots, self._prefetched, group_bytes)
         deletion_reader = SegmentReader(
             self._files, storage_nodes, slots, self._prefetched, max_group_bytes=group_bytes

@@ -26,7 +26,7 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.tasks import map_concurrently
 from coengage.etcd.client import Delete
-from coengage.etcd.membership import NodeInfo, list_nodes, read_members
+from coengage.etcd.membership import Members, NodeInfo, list_nodes, read_members
 from coengage.log.archive.checkpoint import load_checkpoint
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
@@ -70,7 +70,12 @@ from coengage.roles.controller.event_budget import choose_default_budget, choose
 from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.published_window import read_published_rule
 from coengage.roles.controller.quality_gate import QualityGate, exclude_retracted, exclude_rolled_back
-from coengage.roles.controller.server_memory import estimate_version_memory
+from coengage.roles.controller.server_memory import (
+    choose_memory_budget,
+    choose_swap_shard_count,
+    compute_version_memory,
+    scale_event_count,
+)
 from coengage.roles.controller.switch_driver import PUBLICATION_STAGE, RetractedGraphError, SwitchDriver
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
 from coengage.roles.controller.worker_disks import WorkerDisks
@@ -233,7 +238,7 @@ class BuildRunner:
         remaining_seconds = self._config.build.freshness_deadline - inputs.event_age - cut_age
         budget, cut_clock_time = BuildBudget(remaining_seconds, None, inputs.budget_scale), start_time - cut_age
         try:
-            manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, cached_attempts)
+            manifest = await self._build_within_memory(inputs, budget, start_time, cut_clock_time, cached_attempts)
             return await self._publish_or_hold(inputs, manifest, nodes, cut_clock_time)
         except (FilesLostError, RetractedGraphError) as error:
             logger.warning("resumed build abandoned", build_id=inputs.build_id, stage=error.stage, cause=error.cause)
@@ -295,13 +300,16 @@ class BuildRunner:
             isolated_workers = sorted(self._scheduler.isolated_workers)
             self.status = replace(self.status, recent_graphs=recent_graphs, isolated_workers=isolated_workers)
             members = await read_members(self._etcd)
-            default_budget = choose_default_budget(
-                members, self._config.serving.shards, self.status.default_event_budget
-            )
+            default_budget = choose_default_budget(members, self.status.default_event_budget)
+            version_memory = self._choose_version_memory(members)
             previous = await self._locate_aggregates(graphs[-1].build_id, reason) if graphs else None
             served_node_counts = await self._recount_served_nodes(aggregates_id, previous)
             graph_budget = choose_graph_budget(cut, graphs[-1] if graphs else None, previous)
             event_budget = self._config.build.event_budget or min(default_budget, graph_budget)
+            memory_budget = choose_memory_budget(
+                graphs[-1] if graphs else None, self._config.serving.shards, version_memory
+            )
+            event_budget = min(event_budget, memory_budget or event_budget)
             reread_end_time = cut_clock_time + REREAD_TIME_SHARE * get_allowed_seconds(
                 deadline, event_age, 0, self._get_cut_interval()
             )
@@ -344,11 +352,12 @@ class BuildRunner:
             aggregates=aggregates,
             event_budget=event_budget,
             budget_scale=budget.scale,
-            version_memory=estimate_version_memory(await list_nodes(self._etcd)),
+            version_memory=self._choose_version_memory(await read_members(self._etcd)),
             attribute_count=len((await read_names(self._etcd)).value.names),
             served_node_counts=served_node_counts,
+            is_memory_budget=event_budget == memory_budget,
         )
-        manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, {})
+        manifest = await self._build_within_memory(inputs, budget, start_time, cut_clock_time, {})
         graph = await self._publish_or_hold(inputs, manifest, members.live, cut_clock_time)
         if not self._switch_driver.hold:
             self.status = replace(
@@ -455,6 +464,47 @@ class BuildRunner:
             return None
         return current.graph.build_id
 
+    def _choose_version_memory(self, members: Members) -> int | None:
+        serving = self._config.serving
+        swap_shard_count = choose_swap_shard_count(members, serving.shards, self.status.swap_shard_count)
+        self.status = replace(self.status, swap_shard_count=swap_shard_count)
+        return compute_version_memory(members, serving.resident_versions or (1 if swap_shard_count else 2))
+
+    async def _build_within_memory(
+        self,
+        inputs: BuildInputs,
+        budget: BuildBudget,
+        start_time: float,
+        cut_clock_time: float,
+        cached_attempts: CachedAttempts,
+    ) -> Manifest:
+        """Repeat the stages with fewer events while the version is too large even without its item lists."""
+        while True:
+            manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, cached_attempts)
+            memory = manifest.memory
+            assert memory is not None
+            if (
+                memory.limit is None
+                or memory.table_bytes + memory.unprunable_bytes <= memory.limit
+                or min(manifest.event_count, inputs.event_budget)
+                <= inputs.aggregates.level_counts[0]  # They always stay.
+            ):
+                limits_events = inputs.is_memory_budget and manifest.is_budget_binding
+                return manifest.model_copy(update={"memory": replace(memory, limits_events=limits_events)})
+            event_budget = scale_event_count(min(manifest.event_count, inputs.event_budget), memory, memory.limit)
+            logger.warning(
+                "build restarted to fit the servers' memory", build_id=inputs.build_id, event_budget=event_budget
+            )
+            inputs, cached_attempts = replace(inputs, event_budget=event_budget, is_memory_budget=True), {}
+            inputs = await self._prepare_attempt(inputs, f"{inputs.build_id}-{event_budget}", budget.scale)
+            budget.repeat_stages(read_clock() - start_time)
+
+    async def _prepare_attempt(self, inputs: BuildInputs, attempt_id: str, budget_scale: float) -> BuildInputs:
+        """Remove the files of the abandoned attempt, and return the inputs of the next."""
+        self._reset_progress()
+        await self._disks.prepare_build(attempt_id, inputs.build_id + AGGREGATES_SUFFIX)
+        return replace(inputs, attempt_id=attempt_id, budget_scale=budget_scale)
+
     async def _build_within_deadline(
         self,
         inputs: BuildInputs,
@@ -467,9 +517,7 @@ class BuildRunner:
         with contextlib.suppress(_LateBuildError):
             return await self._build_graph(inputs, *arguments, cached_attempts)
         logger.warning("build restarted to meet its deadline", build_id=build_id, budget_scale=budget.scale)
-        self._reset_progress()
-        inputs = replace(inputs, attempt_id=f"{build_id}-{budget.scale}", budget_scale=budget.scale)
-        await self._disks.prepare_build(inputs.attempt_id, build_id + AGGREGATES_SUFFIX)  # Removes the abandoned files.
+        inputs = await self._prepare_attempt(inputs, f"{inputs.attempt_id}-{budget.scale}", budget.scale)
         return await self._build_graph(inputs, *arguments, {})
 
     async def _build_graph(

@@ -69,6 +69,9 @@ class BuildBudget:
         self._stall_seconds = self._stall_progress = 0.0  # The longest wait for progress, and the step that ended it.
         self.projected_seconds = self._project_from_estimate(now)
 
+    def repeat_stages(self, now: float) -> None:
+        self._start_attempt(self.scale, now)
+
     def _project_from_estimate(self, now: float) -> float | None:
         return now + self._assumed_seconds * get_relative_duration(self.scale) if self._assumed_seconds else None
 

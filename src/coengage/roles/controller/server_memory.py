@@ -1,16 +1,44 @@
-"""The memory that the servers have for a version, from which the default of `serving.replicated_memory` follows."""
+"""The memory that a version may take on a server, and the event budget that follows from it.
 
-from collections import Counter
-from collections.abc import Sequence
+See journal/decisions/memory/declared-memory.md.
+"""
 
-from coengage.core.resources import compute_version_memory
-from coengage.etcd.membership import NodeInfo
+from coengage.core.manifest import VersionMemory
+from coengage.etcd.membership import Members, NodeInfo
+from coengage.publication.records import GraphSummary
+
+_MIN_REPLICAS_FOR_SWAP = 4  # Two then serve while the others swap.
+_UNPRUNABLE_SHARE = 0.75  # Of the files' memory. The rest is for item lists, and for the growth until the next build.
+_MIN_OBSERVED_SHARE = 0.5  # Of the unprunable files' memory. Smaller graphs don't predict the size of larger ones.
+_MIN_BUDGET_RATIO = 0.25  # For a graph whose tables alone exceed the memory.
 
 
-def estimate_version_memory(nodes: Sequence[NodeInfo]) -> int | None:
-    """Return the bytes that the smallest server has for each of two versions. Nodes on one host share its memory."""
-    node_counts = Counter(node.address.rpartition(":")[0] for node in nodes)
-    shares = [
-        node.memory_bytes / node_counts[node.address.rpartition(":")[0]] for node in nodes if node.role == "server"
-    ]
-    return compute_version_memory(min(shares)) if shares else None
+def _list_servers(members: Members) -> list[NodeInfo]:
+    """Servers that are down count too, so that they can load the next version when they return."""
+    return [node for node in members.live + members.down if node.graph_memory]
+
+
+def choose_swap_shard_count(members: Members, shard_count: int, previous_count: int) -> int:
+    """Return `BuildStatus.swap_shard_count`. Only another shard count ends the swaps."""
+    has_replicas = len(_list_servers(members)) >= _MIN_REPLICAS_FOR_SWAP * shard_count
+    return shard_count if has_replicas or previous_count == shard_count else 0
+
+
+def compute_version_memory(members: Members, resident_version_count: int) -> int | None:
+    """Return the bytes that the smallest server has for one version."""
+    return min((server.graph_memory // resident_version_count for server in _list_servers(members)), default=None)
+
+
+def scale_event_count(event_count: int, memory: VersionMemory, version_memory: int) -> int:
+    """Return how many events fit in `version_memory`, if a graph of `event_count` events takes `memory`."""
+    ratio = _UNPRUNABLE_SHARE * (version_memory - memory.table_bytes) / max(memory.unprunable_bytes, 1)
+    return max(int(event_count * max(ratio, _MIN_BUDGET_RATIO)), 1)
+
+
+def choose_memory_budget(graph: GraphSummary | None, shard_count: int, version_memory: int | None) -> int | None:
+    """Return the event budget that follows from the newest published `graph`, or None if the memory sets none."""
+    if graph is None or graph.memory is None or version_memory is None or not graph.event_count:
+        return None
+    event_count = graph.event_count * min(shard_count, graph.shard_count) // graph.shard_count
+    budget = scale_event_count(event_count, graph.memory, version_memory)
+    return budget if graph.memory.limits_events or _MIN_OBSERVED_SHARE * budget < graph.event_count else None

@@ -6,9 +6,12 @@ import sys
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
 
+import structlog
+
 from coengage.config import Config
 from coengage.core.clock import SteadyClock
-from coengage.core.resources import read_core_count
+from coengage.core.memory_division import MemoryDivision, divide_memory
+from coengage.core.resources import read_core_count, read_memory_limit, read_private_memory
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.tail.tailer import LogTailer
@@ -34,6 +37,7 @@ from coengage.roles.server.processes.reloading import reload_on_signal
 from coengage.roles.server.processes.request_process import ProcessSettings, lower_background_priority
 from coengage.roles.server.reads.failover import FAILOVER_PORT_OFFSET
 from coengage.roles.server.reads.retriever import Retriever
+from coengage.roles.server.runtime.heap import configure_allocators, trim_heap_periodically
 from coengage.roles.server.runtime.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.roles.server.runtime.node_state import NodeState
 from coengage.roles.server.runtime.pacing import Pacer
@@ -41,8 +45,7 @@ from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.peer import SHARD_PORT_OFFSET
 from coengage.roles.server.versions.allocator import SharedFileAllocator
-from coengage.roles.server.versions.available_memory import AvailableMemory, configure_allocators
-from coengage.roles.server.versions.live_memory import LiveMemoryMonitor
+from coengage.roles.server.versions.build_requests import monitor_live_state
 from coengage.roles.server.versions.reconciler import VersionReconciler
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.roles.server.versions.version_loader import VersionLoader
@@ -50,6 +53,23 @@ from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
 from coengage.transport.peer_session import create_peer_session
 from coengage.transport.security import resolve_bind_address
+
+_LATER_PROCESS_BYTES = 64 << 20  # What the kernels and buffers of its first version add to a process.
+_logger = structlog.get_logger(__name__)
+
+
+def declare_memory(config: Config, request_process_count: int) -> MemoryDivision:
+    """Measure this process, whose imports are those of a request process too."""
+    process_bytes = (1 + request_process_count) * (read_private_memory() + _LATER_PROCESS_BYTES)
+    limit = config.serving.compute_memory_limit(read_memory_limit())
+    memory = divide_memory(limit, process_bytes, config.serving.live_memory)
+    _logger.info(
+        "memory divided",
+        **{f"{name.removesuffix('_bytes')}_mib": size >> 20 for name, size in memory._asdict().items()},
+    )
+    if memory.is_overcommitted():
+        _logger.warning("the memory limit is too low for the smallest graph memory, so large graphs can exceed it")
+    return memory
 
 
 def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
@@ -75,6 +95,7 @@ def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSet
 async def _run_server(config: Config, config_path: Path, stop_requested: asyncio.Event) -> None:
     async with AsyncExitStack() as stack:
         settings = create_process_settings(config, stack)
+        memory = declare_memory(config, settings.process_count)
         node_state, directory = settings.node_state, config.node.data_directory / "files"
         serving_state = SharedServingState(node_state.serving_state_path, create=True)
         etcd = await stack.enter_async_context(EtcdClient(config))
@@ -88,15 +109,10 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         tailer = await stack.enter_async_context(LogTailer(config, etcd, files, node_state.clock))
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
 
-        shards, pool, memory = ShardClient(config, metrics), ProcessPool(settings), AvailableMemory()
-        resources = FeedResources(
-            config.events.weights, node_state.clock, pacer, shards, activities, session, tasks, memory
-        )
-        host = VersionLoader(config.serving, pool, tailer, resources, allocator)
-        reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer, allocator)
-        memory.reclaimers += [reconciler.release_standby, allocator.finish_releases]
-        memory.load_interrupters.append(reconciler.interrupt_loads)
-        host.is_current_version_displaced = reconciler.is_current_version_displaced
+        shards, pool = ShardClient(config, metrics), ProcessPool(settings)
+        resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, activities, session, tasks)
+        host = VersionLoader(config.serving, pool, tailer, resources, allocator, memory)
+        reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer, allocator, memory)
         degradation = DegradationMonitor(lambda: host.get_feed(serving_state.read().version))
         retriever = Retriever(config, node_state, host.versions, shards, reconciler.confirm)
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES, degradation.get_cause)
@@ -118,8 +134,8 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             }
 
         tasks.create_task(pool.run(create_handlers))
-        memory_monitor = LiveMemoryMonitor(host, etcd, memory, reconciler.request_replay)
-        tasks.create_task(memory_monitor.run(lambda: serving_state.read().version))
+        tasks.create_task(monitor_live_state(etcd, host, lambda: serving_state.read().version))
+        tasks.create_task(trim_heap_periodically())
         tasks.create_task(degradation.run())
         registration = Registration(
             etcd,
@@ -127,6 +143,8 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             "server",
             pool.get_fault,
             get_warning=lambda: reconciler.describe_slow_load() or degradation.get_warning(),
+            memory_limit=memory.limit,
+            graph_memory=memory.graph_bytes,
         )
         tasks.create_task(registration.run())
         tasks.create_task(reload_on_signal(config_path, config, pool, registration))

@@ -18,7 +18,7 @@ from coengage.build.executors.file_exchange import FileExchange
 from coengage.build.executors.remote_store import compute_cache_limit
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.core.resources import read_core_count, read_memory
+from coengage.core.resources import read_core_count, read_memory_limit
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
@@ -166,9 +166,7 @@ async def run_node(config: Config) -> None:
         )
         tasks.create_task(registration.run())
         await registration.is_registered.wait()
-        cache_limit = compute_cache_limit(
-            read_memory().total_bytes, _get_thread_count(config), config.build.task_memory
-        )
+        cache_limit = compute_cache_limit(read_memory_limit(), _get_thread_count(config), config.build.task_memory)
         with contextlib.closing(TransferClient(config)) as transfers:
             exchange = FileExchange(client, transfers, service.store, config.node.address, cache_limit)
             async with TransferService(config, service.store):

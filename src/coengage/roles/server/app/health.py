@@ -22,6 +22,7 @@ Operation = Literal["reads", "writes", "builds"]
 _MIN_CRASH_LOOP_LENGTH = 2
 _STABLE_SECONDS = 60.0  # A process that has run this long ends a crash loop.
 _MAX_IDLE_DEADLINE_SHARE = 0.75  # Both the schedule and a hold start a build earlier.
+_MIN_RETAINED_SHARE, _MIN_LIST_SHARE = 0.5, 0.15  # Recall is measured down to a fifth of the list entries.
 
 
 class NodeStatus(Struct):
@@ -169,6 +170,25 @@ def _check_serving(state: ClusterState) -> Iterator[Problem]:
                 yield Problem(f"{report.name} cannot load version {version}: {load_state.error}")
 
 
+def _check_memory(state: ClusterState) -> Iterator[Problem]:
+    servers = [node for node in state.members.live + state.members.down if node.graph_memory]
+    for host in sorted({server.host for server in servers}):
+        group = [server for server in servers if server.host == host]
+        if (limit_sum := sum(server.memory_limit for server in group)) > max(server.memory_bytes for server in group):
+            yield Problem(
+                f"the servers on {host} declare more memory than it has, {limit_sum >> 20} MiB: set serving.memory"
+            )
+    if not (servers and state.controller.current and (memory := (graph := state.controller.current.graph).memory)):
+        return
+    remedy = f"add shards, or memory to {min(servers, key=lambda server: server.graph_memory).name}"
+    if memory.limit and memory.table_bytes + memory.unprunable_bytes > memory.limit:
+        yield Problem(f"the last day's events alone exceed the {memory.limit >> 20} MiB of a version: {remedy}")
+    elif memory.limits_events and graph.retained_share < _MIN_RETAINED_SHARE:
+        yield Problem(f"the servers' memory retains only {graph.retained_share:.1%} of the events: {remedy}")
+    if (list_share := graph.replicated_list_share) is not None and list_share < _MIN_LIST_SHARE:
+        yield Problem(f"only {list_share:.1%} of the item lists' entries fit in serving.replicated_memory: {remedy}")
+
+
 def _check_builds(state: ClusterState) -> Iterator[Problem]:
     if state.controller.leader is None:
         yield Problem("no controller", ("builds",))
@@ -240,6 +260,6 @@ def _check_settings(state: ClusterState) -> Iterator[Problem]:
 
 def list_problems(state: ClusterState) -> list[Problem]:
     """Return the problems that stop an operation first."""
-    checks = _check_log, _check_serving, _check_builds, _check_freshness, _check_nodes, _check_settings
+    checks = _check_log, _check_serving, _check_builds, _check_freshness, _check_memory, _check_nodes, _check_settings
     problems = (problem for check in checks for problem in check(state))
     return sorted(problems, key=lambda problem: not problem.stopped_operations)

@@ -156,6 +156,11 @@ def collect_cluster_metrics(status: Status) -> Iterator[Metric]:
         ("graph_budget_scale", "Below 1 if the build was cut to meet its deadline.", status.budget_scale),
         ("graph_events", "Distinct events in the current version.", status.event_count),
         ("graph_retained_share", "The share of the read events within the event budget.", status.retained_share),
+        (
+            "graph_replicated_list_share",
+            "The share of the item lists' entries that stay.",
+            status.replicated_list_share,
+        ),
         ("graph_history_complete", "0 while older events are read again.", status.history_complete),
         ("graph_users", "Users in the current version.", status.user_count),
         ("graph_items", "Items in the current version.", status.item_count),

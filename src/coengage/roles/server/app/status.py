@@ -9,7 +9,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from coengage.core.errors import UnavailableError
-from coengage.core.manifest import RetainedEvents, RowTotals
+from coengage.core.manifest import RetainedEvents, RowTotals, VersionMemory
 from coengage.etcd.membership import read_members
 from coengage.log.metadata.restore_state import read_restore_state
 from coengage.log.metadata.status import LogStatus, combine_log_status, read_log_status, read_storage_health
@@ -53,6 +53,7 @@ class Status(Struct, kw_only=True):
     replicated_list_share: Annotated[
         float | None, Meta(description="The share of the item lists' bytes that every server holds.")
     ] = None
+    memory: Annotated[VersionMemory | None, Meta(description="The bytes of the version on a server.")] = None
     shard_count: int | None = None
     budget_scale: Annotated[float | None, Meta(description="Below 1 if the build was cut to meet its deadline.")] = None
     graph_age_seconds: float | None = None

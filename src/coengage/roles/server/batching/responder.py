@@ -101,7 +101,7 @@ class Responder:
         try:
             snapshot = await self._retriever.confirm_snapshot(_decode_min_version(min_version))
         except Exception as error:
-            if may_forward and self._retriever.lacks_memory():  # It has waited for a switch to a refused version.
+            if may_forward and self._retriever.is_between_versions():  # It has waited for the switch.
                 await self._forward_requests(batch, min_version)
             else:
                 self._sender.refuse_requests(batch, convert_error(error))

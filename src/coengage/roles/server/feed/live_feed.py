@@ -11,7 +11,6 @@ import structlog
 
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
-from coengage.core.resources import LOADING_MARGIN
 from coengage.core.tasks import cancel_tasks
 from coengage.live.activities import KEYS_PER_ACTIVITY
 from coengage.live.activity_log import ActivityFrame, ActivityLog
@@ -21,16 +20,15 @@ from coengage.live.writer import LiveWriter
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.messages import Exchange, Finished, advance_exchange
 from coengage.roles.server.feed.activity_streams import ActivitySender, ActivityService, ActivityStream
+from coengage.roles.server.feed.live_budget import LiveBudget
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.shards.client import ShardClient
-from coengage.roles.server.versions.available_memory import AvailableMemory
 from coengage.roles.server.versions.loaded_version import LoadedVersion
-from coengage.roles.server.versions.memory_account import MemoryAccount
 
 Result = TypeVar("Result")
 
 _MAX_PENDING_CHUNKS = 3  # A replay decodes, prepares and writes different chunks at once.
-_MIN_OVERLAP_BYTES = 2 << 30  # Of available memory, which doesn't yet reflect the pending chunks.
+_MIN_OVERLAP_BYTES = 512 << 20  # Of free live memory, which doesn't yet reflect the pending chunks.
 _RETRY_DELAY = 0.25
 _MAX_INLINE_EVENTS = 20_000  # About 10 ms of work. For less, the switch to a thread is a large part of the cost.
 _MAX_HEAD_COUNT = 1000
@@ -48,19 +46,18 @@ class FeedResources(NamedTuple):
     activities: ActivityService
     session: aiohttp.ClientSession
     tasks: asyncio.TaskGroup  # An unexpected error in one of its tasks stops the node.
-    memory: AvailableMemory
 
 
 class LiveFeed:
     """A new feed is paused until `resume` is called."""
 
-    def __init__(self, loaded: LoadedVersion, resources: FeedResources) -> None:
+    def __init__(self, loaded: LoadedVersion, resources: FeedResources, version_limit: int) -> None:
         """The kernels of `loaded` run in other threads, so nothing else may use it."""
         self._loaded, self._resources, self._version = loaded, resources, loaded.version
         self._clock, self._pacer = resources.clock, resources.pacer
         self._writer = LiveWriter(loaded.local_shard, resources.event_weights)
         self._writer.set_clock(self._clock.get_time_ms())
-        self.account = MemoryAccount(loaded, self._writer.activity_log, resources.memory)
+        self.budget = LiveBudget(loaded, self._writer.activity_log, version_limit)
         # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
         self._previous_read_ms = 0
         self._pending: deque[asyncio.Task[None]] = deque()
@@ -137,7 +134,7 @@ class LiveFeed:
         if item_count := live.status.inexact_item_count:
             yield f"a deletion needs a new graph, because it left inexact trending counts: {item_count=}"
         if self.has_dropped_rows():
-            cause = self.account.get_drop_cause() or "another shard's activities did not fit in a server's memory"
+            cause = self.budget.get_drop_cause() or "another shard's activities did not fit in a server's memory"
             yield f"events or upserts were dropped, because {cause}"
         if live.attributes.totals.incomplete_attributes or live.attributes.totals.has_dropped_names:
             yield "some filters are incomplete, because the attributes exceed serving.live_memory"
@@ -147,9 +144,9 @@ class LiveFeed:
     async def apply_chunk(self, chunk: LogChunk) -> None:
         """Attributes and large chunks of events may be applied in the background, in order, before any other chunk."""
         await self._is_active.wait()
-        if self._resources.memory.available_bytes < _MIN_OVERLAP_BYTES:
+        if self.budget.get_free_bytes() < _MIN_OVERLAP_BYTES:
             await self._wait_for_pending_chunks(0)
-        chunk = await self.account.admit_chunk(chunk)
+        chunk = self.budget.admit_chunk(chunk)
         if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(await self._run_until_applied(lambda: self._writer.prepare_hides(chunk.hides), False))
@@ -261,11 +258,11 @@ class LiveFeed:
             await self._pacer.wait_for_bytes(len(frame.activities) + len(frame.keys))
 
     async def _apply_frame(self, frame: ActivityFrame) -> None:
-        if (frame.keys or frame.has_dropped_events) and self.account.admit_frame(frame):
-            may_defer = self._resources.memory.available_bytes >= MAX_BACKLOG_BYTES + LOADING_MARGIN
+        if frame.keys or frame.has_dropped_events:
+            may_defer = self.budget.get_free_bytes() >= MAX_BACKLOG_BYTES
             apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), may_defer)
             is_inline = len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS
-            await self._write(lambda: self.account.count_write(apply, frame.end_offset), is_inline)
+            await self._write(lambda: self.budget.count_write(apply, frame.end_offset), is_inline)
 
     async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:
         """Call `write` after all earlier ones, even if this is cancelled."""
@@ -305,7 +302,7 @@ class LiveFeed:
             )
 
         def write_chunk() -> None:
-            self.account.count_write(write_events, chunk.events["offset"][-1].as_py())
+            self.budget.count_write(write_events, chunk.events["offset"][-1].as_py())
             if chunk.offset:
                 self._writer.complete_offset(chunk.offset)
 

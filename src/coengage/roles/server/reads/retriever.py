@@ -36,13 +36,13 @@ class Retriever:
         self.versions = versions
         self._confirm_version = confirm_version
 
-    def lacks_memory(self) -> bool:
-        return self.serving_state.read().lacks_memory
+    def is_between_versions(self) -> bool:
+        return self.serving_state.read().is_between_versions
 
     def should_forward_reads(self) -> bool:
-        """Return whether this server's version may have missed hides and deletions, or it has no memory for one."""
+        """Return whether this server's version may have missed hides and deletions, or it is between two versions."""
         state = self.serving_state.read()
-        return loaded.is_lagging() if (loaded := self.versions.get(state.version)) else state.lacks_memory
+        return loaded.is_lagging() if (loaded := self.versions.get(state.version)) else state.is_between_versions
 
     def get_snapshot(self, min_version: int | None) -> "ServingSnapshot | None":
         """Return the version for requests that have already arrived, or None if it must be confirmed first."""

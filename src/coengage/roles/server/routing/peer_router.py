@@ -25,7 +25,7 @@ from coengage.roles.server.reads.runner import ReadRunner
 
 
 async def _answer_probe(retriever: Retriever) -> None:
-    if retriever.lacks_memory():  # The prober may have seen the switch to this server's version first.
+    if retriever.is_between_versions():  # The prober may have seen the switch to this server's version first.
         await retriever.confirm_snapshot(None)
 
 
@@ -62,7 +62,7 @@ class PeerRouter:
         return Admission(MAX_BODY_BYTES, is_read=True)
 
     def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
-        if request.path != PROBE_PATH or not self._retriever.lacks_memory():
+        if request.path != PROBE_PATH or not self._retriever.is_between_versions():
             self._check_not_forwarding()
         connection.stream_response(sequence, request, self._answer_read(_PEER_ROUTES.get_route(request), request))
 
@@ -76,7 +76,7 @@ class PeerRouter:
                 async for chunk in chunks:
                     yield chunk
         except UnavailableError:
-            self._check_not_forwarding()  # The request may have waited for a switch to a refused version.
+            self._check_not_forwarding()  # The request may have waited for a switch to a version that is not ready.
             raise
 
     def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:

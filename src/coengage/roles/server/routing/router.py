@@ -99,13 +99,15 @@ class Router:
 
     async def _start_read(self, route: Route, request: HttpRequest) -> tuple[bytes, AsyncGenerator[bytes, None]]:
         """Return the first and the other chunks of the response, from a current server if this one lags."""
-        lacked_memory = self.retriever.lacks_memory()
+        was_between_versions = self.retriever.is_between_versions()
         if self.retriever.should_forward_reads():
             chunks = self.forwarder.forward_read(request, is_bulk=route.response_limit > 0)
             try:
                 first_chunk = await anext(chunks)
             except UnavailableError as error:
-                if lacked_memory and isinstance(error, PeerRefusalError):  # No local version can validate `request`.
+                if was_between_versions and isinstance(
+                    error, PeerRefusalError
+                ):  # No local version can validate `request`.
                     raise HttpError(error.problem.status, error.problem.detail) from None
             else:
                 self.metrics.increment(Counter.FORWARDED_READS)
@@ -114,9 +116,9 @@ class Router:
         try:
             return await anext(chunks), chunks
         except UnavailableError:
-            if lacked_memory or not self.retriever.lacks_memory():
+            if was_between_versions or not self.retriever.is_between_versions():
                 raise
-        return await self._start_read(route, request)  # The request has waited for a switch to a refused version.
+        return await self._start_read(route, request)  # The request has waited for the switch.
 
     async def _answer_in_main_process(
         self, route: Route, request: HttpRequest, connection: HttpConnection

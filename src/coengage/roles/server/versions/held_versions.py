@@ -1,7 +1,6 @@
 """Loads the versions that are assigned to a server, retries failed loads, and unloads replaced versions."""
 
 import asyncio
-import gc
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -12,9 +11,10 @@ from msgspec.structs import replace
 
 from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
-from coengage.core.resources import MemoryShortageError
+from coengage.core.memory_division import MemoryDivision
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
+from coengage.live.version_size import estimate_version_bytes
 from coengage.publication import switch
 from coengage.publication.records import GraphSummary, ShardLoadState, Snapshot
 from coengage.publication.store import read_manifest
@@ -23,8 +23,7 @@ from coengage.roles.server.versions.routes import ShardRoute, update_routes
 from coengage.roles.server.versions.shard_loader import LoadedShard, MalformedGraphError, ShardLoader
 
 UNLOAD_DELAY = 5.0  # For the requests in flight on any server.
-_COLLECTION_DELAYS = 0.1, 1.0  # The second is for a thread that outlasts a cancelled attempt.
-_RELEASE_SECONDS = _COLLECTION_DELAYS[-1] + 0.5
+_WAIT_INTERVAL = 0.05
 MIN_RETRY_DELAY = 0.25
 MAX_RETRY_DELAY = 4.0
 SLOW_CURRENT_LOAD_SECONDS, SLOW_PENDING_LOAD_SECONDS = 300.0, 900.0
@@ -48,12 +47,6 @@ class VersionHost(Protocol):
     async def release_live_state(self, image_path: Path) -> None:
         """Release the live state of an image that no version uses, if it has one."""
 
-    def record_refusal(self, version: int, build_id: str) -> None:
-        """Record that `version` did not fit in memory."""
-
-    def estimate_unload_cost(self, current_version: int, manifest: Manifest, shard: int) -> int | None:
-        """Return `ShardLoadState.unload_cost` for a refused `shard` of `manifest`."""
-
     def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         """Replace the routes of all versions."""
 
@@ -67,17 +60,9 @@ class _HeldVersion:
     retraction_bound: int
     unload_time: float | None = None
     load_start_time: float = field(default_factory=read_clock)
-    has_attempt: bool = False
-    manifest: Manifest | None = None
-    lacks_memory: bool = False  # From a refusal or a displacement until the version is ready.
-    is_displaced: bool = False  # It was unloaded while it was current. See `PublicationState.unloading_servers`.
-    interruption: asyncio.Timeout | None = None  # Set while an attempt is neither ready nor being released.
+    half_count: int = 0  # Of the server's memory. An attempt has them from before its image until after its release.
+    is_displaced: bool = False  # It is unloaded although it is current. See `PublicationState.unloading_servers`.
     task: asyncio.Task[None] = field(init=False)
-
-    def disable_interruption(self) -> None:
-        if self.interruption and not self.interruption.expired():
-            self.interruption.reschedule(None)
-        self.interruption = None
 
 
 class HeldVersions:
@@ -88,29 +73,22 @@ class HeldVersions:
         host: VersionHost,
         loader: ShardLoader,
         allocator: SharedFileAllocator,
+        memory: MemoryDivision,
         tasks: asyncio.TaskGroup,
         on_load_state_change: Callable[[], None],
     ) -> None:
         self._name, self._etcd, self._host = name, etcd, host
-        self._loader, self._allocator, self._tasks = loader, allocator, tasks
+        self._loader, self._allocator, self._memory, self._tasks = loader, allocator, memory, tasks
         self._on_load_state_change = on_load_state_change
         self._snapshot = Snapshot()
         self._held: dict[int, _HeldVersion] = {}
         self._routes: dict[int, list[ShardRoute]] = {}
-        self._release_deadline = 0.0  # Until this `read_clock` time, a refused attempt may still hold memory.
 
     def get_load_states(self) -> dict[int, ShardLoadState]:
         return {
             version: ShardLoadState(held.load_state.shard) if held.is_displaced else held.load_state
             for version, held in self._held.items()
         }
-
-    def lacks_memory(self) -> bool:
-        """Return whether the current version is not ready for lack of memory."""
-        return bool((current := self._get_current_version()) and current.lacks_memory)
-
-    def is_current_version_displaced(self) -> bool:
-        return bool((current := self._get_current_version()) and current.is_displaced)
 
     def _get_current_version(self) -> _HeldVersion | None:
         current = self._snapshot.publication.current
@@ -130,41 +108,15 @@ class HeldVersions:
                 return f"has not loaded version {held.version} within {timeout:g} s"
         return None
 
-    def interrupt_loads(self) -> bool:
-        """Fail the attempts to load a version beside the ready current one. Return whether memory may become free."""
-        served = self._get_current_version()
-        if served is None or served.load_state.phase != "ready":
-            return False
-        attempts = [held for held in self._held.values() if held.has_attempt and held.load_state.phase != "ready"]
-        for held in attempts:
-            if held.interruption and held.interruption.when() is None:
-                held.interruption.reschedule(0)
-        return bool(attempts) or read_clock() < self._release_deadline
-
     def apply_snapshot(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
         self._start_assigned_versions()
         if current := self._get_current_version():
-            if self._name in snapshot.publication.unloading_servers and self._has_serving_replica(current):
-                self._displace_version(current)
+            if self._name in snapshot.publication.unloading_servers:
+                current.is_displaced = True
             elif current.is_displaced and current.load_state.phase == "ready" and not current.task.cancelling():
-                current.is_displaced, current.lacks_memory, current.unload_time = False, False, None
+                current.is_displaced, current.unload_time = False, None
         self._update_routes()
-
-    def _has_serving_replica(self, current: _HeldVersion) -> bool:
-        """Return whether a server that neither leaves nor unloads has this server's shard of `current` ready."""
-        return any(
-            (state := report.load_states.get(current.version))
-            and (state.shard, state.phase) == (current.load_state.shard, "ready")
-            for name, report in self._snapshot.get_servers().items()
-            if not report.leaving and name not in self._snapshot.publication.unloading_servers
-        )
-
-    def _displace_version(self, current: _HeldVersion) -> None:
-        current.is_displaced = current.lacks_memory = True
-        for held in self._held.values():
-            if held.load_state.unload_cost is not None:  # Otherwise, REJECTION_TIMEOUT would limit the next attempt.
-                held.load_state = replace(held.load_state, error=None, unload_cost=None)
 
     def _start_assigned_versions(self) -> None:
         publication = self._snapshot.publication
@@ -192,7 +144,6 @@ class HeldVersions:
             elif self._name not in publication.unloading_servers:  # The pending version was dropped.
                 del self._held[version]
                 self.apply_snapshot(self._snapshot)
-                self._held[version].lacks_memory = True
 
     def _update_routes(self) -> None:
         reports = self._snapshot.get_servers().values()
@@ -211,85 +162,76 @@ class HeldVersions:
 
     async def _hold_version(self, held: _HeldVersion) -> None:
         """Keep `held` loaded until cancelled."""
-        retry_delay, was_refused, first_failure_time = MIN_RETRY_DELAY, False, 0.0
+        retry_delay, first_failure_time = MIN_RETRY_DELAY, 0.0
         while not held.load_state.malformed:
             try:
-                await run_isolated(self._run_attempt(held))
+                await run_isolated(self._load_version(held))
             except Exception as error:
                 cause = f"{type(error).__name__}: {error}"
                 logger.warning(
                     "cannot load version", version=held.version, cause=cause, exc_info=not held.load_state.error
                 )
-                unload_cost = None
-                if was_refused := isinstance(error, MemoryShortageError):
-                    unload_cost, held.lacks_memory = self._estimate_unload_cost(held), True
-                    self._host.record_refusal(held.version, held.graph.build_id)
-                    self._release_deadline = read_clock() + _RELEASE_SECONDS
                 is_malformed = isinstance(error, MalformedGraphError)
                 if not held.load_state.error:
                     first_failure_time = read_clock()
                 is_transient = read_clock() - first_failure_time < switch.REJECTION_TIMEOUT
                 shard = held.load_state.shard
-                self._set_load_state(
-                    held, ShardLoadState(shard, "loading", cause[:1000], is_malformed, unload_cost, is_transient)
-                )
+                self._set_load_state(held, ShardLoadState(shard, "loading", cause[:1000], is_malformed, is_transient))
             finally:
-                # The attempt's traceback is in a reference cycle, and keeps its image and live state mapped.
-                for delay in _COLLECTION_DELAYS if was_refused else ():
-                    asyncio.get_running_loop().call_later(delay, gc.collect)
+                held.half_count = 0
                 # The next load began before this version was unloaded, or the next attempt needs the memory.
                 if len(self._held) > 2 or held.load_state.error:
                     await self._allocator.finish_releases()
             await asyncio.sleep(retry_delay)
             retry_delay = min(2 * retry_delay, MAX_RETRY_DELAY)
 
-    def _estimate_unload_cost(self, refused: _HeldVersion) -> int | None:
-        """Return None after a first refusal, and while a third version holds memory."""
-        current = self._get_current_version()
-        if current is None or current.load_state.phase != "ready":
-            return None
-        if (current.graph, current.retraction_bound) == (refused.graph, refused.retraction_bound):
-            return None  # Only a retraction's replay is worth a replica.
-        if not refused.lacks_memory or refused.manifest is None or len(self._held) > 2:
-            return None
-        return self._host.estimate_unload_cost(current.version, refused.manifest, refused.load_state.shard)
-
-    async def _run_attempt(self, held: _HeldVersion) -> None:
-        try:
-            async with asyncio.timeout(None) as interruption:
-                held.has_attempt, held.interruption = True, interruption
-                await self._load_version(held)
-        except TimeoutError:
-            if interruption.expired():
-                raise MemoryShortageError("the served version needs the memory for its live state") from None
-            raise
-        finally:
-            held.has_attempt, held.interruption = False, None
-
     def _is_loading_current_version(self, next_version: int) -> bool:
         held = self._get_current_version()
         if held is None or held.version >= next_version or held.is_displaced or held.load_state.phase == "ready":
             return False
-        return held.lacks_memory or not held.load_state.error
+        return not held.load_state.error
 
-    async def _wait_for_unloads(self, held: _HeldVersion) -> None:
-        """Wait for the versions whose memory `held` needs, and for one that is about to become its standby."""
+    async def _wait_for_standby(self, held: _HeldVersion) -> None:
+        """Wait for a version of the same graph that is about to become the standby."""
         for other in list(self._held.values()):
-            if other is not held and (held.lacks_memory or other.graph == held.graph):
+            if other is not held and other.graph == held.graph:
                 while other.unload_time is not None and not other.task.done():  # `apply_snapshot` can reset it.
                     await asyncio.wait([other.task], timeout=MIN_RETRY_DELAY)
-        if held.lacks_memory:
-            await self._allocator.finish_releases()
+
+    def _count_free_halves(self) -> int:
+        """The standby doesn't count, because every load releases it first."""
+        return 2 - sum(held.half_count for held in self._held.values())
+
+    async def _wait_for_halves(self, held: _HeldVersion, half_count: int) -> None:
+        """Report whether `held` needs the current version's memory, which only the controller can take from it."""
+        while half_count > self._count_free_halves():
+            current = self._get_current_version()
+            needs_unload = current is not None and current.half_count + half_count > 2
+            if (load_state := ShardLoadState(held.load_state.shard, needs_unload=needs_unload)) != held.load_state:
+                self._set_load_state(held, load_state)
+            held.load_start_time = read_clock()
+            await asyncio.sleep(_WAIT_INTERVAL)
+        if held.load_state.needs_unload:
+            self._set_load_state(held, ShardLoadState(held.load_state.shard))
 
     async def _load_version(self, held: _HeldVersion) -> None:
         deadline = read_clock() + _CURRENT_LOAD_TIMEOUT
         while self._is_loading_current_version(held.version) and read_clock() < deadline:
-            await asyncio.sleep(0.05)
-        await self._wait_for_unloads(held)
-        held.manifest = manifest = await read_manifest(self._etcd, held.graph.build_id, with_export_files=False)
+            await asyncio.sleep(_WAIT_INTERVAL)
+        manifest = await read_manifest(self._etcd, held.graph.build_id, with_export_files=False)
         shard = held.load_state.shard
+        half_count = self._memory.count_halves(version_bytes := estimate_version_bytes(manifest, shard))
+        await self._wait_for_standby(held)
+        if half_count > self._count_free_halves():  # The download must not prolong the time without a version.
+            await self._loader.fetch_files(manifest, shard, self._find_peers(held.graph, shard))
+            await self._wait_for_halves(held, half_count)
+        held.half_count = half_count
         loaded = await self._loader.load_shard(
-            manifest, shard, self._find_peers(held.graph, shard), held.retraction_bound
+            manifest,
+            shard,
+            self._find_peers(held.graph, shard),
+            held.retraction_bound,
+            self._memory.graph_bytes - version_bytes,
         )
         async with loaded.resources:
             await self._serve_version(held, loaded)
@@ -311,23 +253,22 @@ class HeldVersions:
                 held.load_start_time = read_clock()
                 await asyncio.sleep(0.02)
             await self._host.replay(held.version)
-            held.disable_interruption()
-            held.lacks_memory = held.is_displaced
             self._set_load_state(held, ShardLoadState(loaded.shard, "ready"))
             logger.info("version is ready", version=held.version, shard=loaded.shard)
             await asyncio.shield(loaded.restoration)
         finally:
-            held.disable_interruption()
             was_ready = held.load_state.phase == "ready"
             self._set_load_state(held, replace(held.load_state, phase="loading"))
             await self._host.unload(held.version)
-            if was_ready and self._should_keep_standby(held.graph):
+            if was_ready and self._should_keep_standby(held):
                 await self._loader.keep_standby(loaded)
 
-    def _should_keep_standby(self, graph: GraphSummary) -> bool:
-        """Return whether `graph` is the target of a rollback, and no pending version needs its memory."""
+    def _should_keep_standby(self, held: _HeldVersion) -> bool:
+        """Return whether `held` has the graph of a rollback, and no other version needs its memory."""
         previous, pending = self._snapshot.publication.previous, self._snapshot.publication.pending
-        return previous is not None and previous.graph == graph and (pending is None or pending.graph == graph)
+        current = self._get_current_version()
+        is_target = previous is not None and previous.graph == held.graph and (pending or previous).graph == held.graph
+        return is_target and current is not None and held.half_count == current.half_count == 1
 
     def _find_peers(self, graph: GraphSummary, shard: int) -> list[str]:
         """Return the addresses of the other servers that may have the files of `shard`."""

@@ -13,7 +13,6 @@ from pathlib import Path
 
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, compute_checksum
-from coengage.core.resources import LOADING_MARGIN, check_available_memory, read_memory
 from coengage.index.shard_files import compute_image_offsets
 from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages, map_aligned_file
 from coengage.roles.server.runtime.pacing import Pacer
@@ -30,9 +29,6 @@ async def create_image(
 ) -> AsyncIterator[Path]:
     """Yield the path of the image of `files`. Raise CorruptFileError if a copy in `directory` is not intact."""
     size = compute_image_offsets(files)[-1]
-    if size + LOADING_MARGIN > read_memory().available_bytes:
-        await allocator.finish_releases()
-    check_available_memory(size, "the shard")
     image = allocator.create_file(Path(files[0].name).parts[0], size)
     copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory, pacer.choose_thread_count()))
     try:

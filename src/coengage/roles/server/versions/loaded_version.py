@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, TypeVar
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
+from coengage.live.state import DEFAULT_LIVE_BYTES
 from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.shard import Shard
@@ -35,6 +36,7 @@ class VersionLocation(NamedTuple):
     # Two float64 times of `read_clock`, or 0: the start of the last applied log read, and of the last one that the
     # activities of all shards have reached.
     freshness_path: Path
+    live_bytes: int = DEFAULT_LIVE_BYTES  # The size of the events' arena.
 
 
 class LoadedVersion:
@@ -48,11 +50,11 @@ class LoadedVersion:
             files.files_path,
             files.live_path,
             pool_window=config.pool_window,
-            live_bytes=config.live_memory,
+            live_bytes=files.live_bytes,
         )
         self.applied_at = map_shared_file(files.freshness_path).cast("d")
         self.max_lag = config.pool_max_lag
-        self.live_path, self.live_memory = files.live_path, int(config.live_memory)
+        self.live_path, self.live_bytes = files.live_path, files.live_bytes
         self.completeness = CompletenessCheck(self.local_shard.live)
 
     @functools.cached_property

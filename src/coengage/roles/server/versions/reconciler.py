@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.memory_division import MemoryDivision
 from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import EtcdClient, Put
 from coengage.etcd.poll_timing import get_aligned_delay
@@ -47,6 +48,7 @@ class VersionReconciler:
         shared: SharedServingState,
         pacer: Pacer,
         allocator: SharedFileAllocator,
+        memory: MemoryDivision,
     ) -> None:
         self._etcd = etcd
         self._clock = ClusterClock(config, files)
@@ -64,12 +66,12 @@ class VersionReconciler:
         self._changed_at = read_clock()
         self._cut_times = self._files.load_cut_times()
         self._kept_builds: set[str] | None = None
-        self._is_connected = True
+        self._is_connected, self._has_served = True, False
         self._read_requested = asyncio.Event()
         self._report_outdated = asyncio.Event()
         self._tasks = asyncio.TaskGroup()
         self._versions = HeldVersions(
-            config.node.name, etcd, host, self._loader, allocator, self._tasks, self._publish_state
+            config.node.name, etcd, host, self._loader, allocator, memory, self._tasks, self._publish_state
         )
 
     async def run(self) -> None:
@@ -92,23 +94,8 @@ class VersionReconciler:
         await asyncio.wait([waiter], timeout=CONFIRM_TIMEOUT)
         return waiter.done() and waiter.result()
 
-    def request_replay(self, version: int) -> None:
-        """Ask for a new version of the graph of `version`, while that is current. 0 withdraws the request."""
-        if version != self._report.replay_version:
-            self._report = replace(self._report, replay_version=version)
-            self._report_outdated.set()
-
     def describe_slow_load(self) -> str | None:
         return self._versions.describe_slow_load()
-
-    def interrupt_loads(self) -> bool:
-        return self._versions.interrupt_loads()
-
-    def is_current_version_displaced(self) -> bool:
-        return self._versions.is_current_version_displaced()
-
-    async def release_standby(self) -> None:
-        await self._loader.release_standby()
 
     async def leave(self) -> None:
         """Take this server out of its peers' routes."""
@@ -178,11 +165,12 @@ class VersionReconciler:
     def _publish_state(self) -> None:
         """Update the request processes' state, and only then the report that acknowledges a switch."""
         load_states = self._versions.get_load_states()
-        state = ServingState(lacks_memory=self._versions.lacks_memory())
+        state = ServingState(is_between_versions=self._has_served)
         if version := self._lease.get_serving_version(load_states):
             graph = self._versions.get_graphs()[version]
             cut_clock_time = self._cut_times[graph.build_id]
             state = ServingState(version, self._lease.deadline, cut_clock_time, graph.cut_time_ms / 1000)
+            self._has_served = True
         self._shared.write(state)
         report = replace(self._report, load_states=load_states, acknowledged_version=self._lease.acknowledged_version)
         if report != self._report:

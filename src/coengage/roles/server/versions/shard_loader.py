@@ -5,22 +5,18 @@ See journal/decisions/publication/rollback.md.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.core.manifest import Manifest
-from coengage.core.resources import read_memory
 from coengage.core.tasks import start_task
 from coengage.index.validation import validate_shard
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.image import create_image
-
-_MEMORY_CHECK_INTERVAL = 1.0
-_MIN_AVAILABLE_SHARE = 0.05
 
 
 class MalformedGraphError(CoengageError):
@@ -51,9 +47,12 @@ class ShardLoader:
         self._standby: LoadedShard | None = None
 
     async def load_shard(
-        self, manifest: Manifest, shard: int, peers: Sequence[str], retraction_bound: int
+        self, manifest: Manifest, shard: int, peers: Sequence[str], retraction_bound: int, max_other_bytes: int
     ) -> LoadedShard:
-        """Return the standby if it matches, or else a new image. The caller must close its `resources`."""
+        """Return the standby if it matches, or else a new image. The caller must close its `resources`.
+
+        Released files are freed at once if the memory of the other versions exceeds `max_other_bytes`.
+        """
         if standby := self._take_standby():
             if (standby.manifest.build_id, standby.shard) == (manifest.build_id, shard):
                 async with standby.resources:
@@ -63,6 +62,8 @@ class ShardLoader:
             await standby.resources.aclose()
         files = manifest.get_serving_files(shard)
         await self._files.fetch_files(manifest, shard, peers)
+        if self._allocator.get_total_size() > max_other_bytes:
+            await self._allocator.finish_releases()
         async with AsyncExitStack() as resources:
             image = create_image(files, self._files.directory, self._pacer, self._allocator)
             image_path = await resources.enter_async_context(image)
@@ -76,30 +77,21 @@ class ShardLoader:
             resources.callback(asyncio.create_task(self._files.fetch_list_sample(manifest, peers)).cancel)
             return LoadedShard(manifest, shard, image_path, restoration, resources.pop_all(), retraction_bound)
 
+    async def fetch_files(self, manifest: Manifest, shard: int, peers: Sequence[str]) -> None:
+        """Do the part of `load_shard` that needs no memory."""
+        await self._files.fetch_files(manifest, shard, peers)
+
     async def keep_standby(self, loaded: LoadedShard) -> None:
-        """Take over the `resources` of `loaded`, for at most `standby_duration`, and only while memory is available."""
+        """Take over the `resources` of `loaded`, for at most `standby_duration`."""
         await self.release_standby()
         self._standby = loaded._replace(resources=loaded.resources.pop_all())
-        self._schedule_standby_check(self._standby_duration)
+        self._standby_timer = asyncio.get_running_loop().call_later(
+            self._standby_duration, lambda: start_task(self.release_standby())
+        )
 
     async def release_standby(self) -> None:
         if standby := self._take_standby():
             await standby.resources.aclose()
-
-    def _schedule_standby_check(self, remaining_seconds: float) -> None:
-        delay = min(remaining_seconds, _MEMORY_CHECK_INTERVAL)
-        self._standby_timer = asyncio.get_running_loop().call_later(
-            delay, self._check_standby, remaining_seconds - delay
-        )
-
-    def _check_standby(self, remaining_seconds: float) -> None:
-        """The current version's live state keeps growing, and would otherwise get this process killed."""
-        with suppress(OSError):  # Without a file descriptor, the available memory is unknown.
-            memory = read_memory()
-            if remaining_seconds > 0 and memory.available_bytes >= _MIN_AVAILABLE_SHARE * memory.total_bytes:
-                self._schedule_standby_check(remaining_seconds)
-                return
-        start_task(self.release_standby())
 
     def _take_standby(self) -> LoadedShard | None:
         standby, self._standby = self._standby, None

@@ -17,7 +17,7 @@ class ServingState(NamedTuple):
     lease_deadline: float = 0.0
     cut_clock_time: float = 0.0
     cut_unix_time: float = 0.0
-    lacks_memory: bool = False  # The cause of `version` being 0. Other servers then answer this server's reads.
+    is_between_versions: bool = False  # It has served a version, and lacks the current one. It forwards its reads.
 
     def has_lease(self) -> bool:
         return read_clock() < self.lease_deadline

@@ -102,6 +102,7 @@ function renderSummary(status) {
     setContent(field, status[field]?.toLocaleString("en") ?? "–");
   }
   setContent("retained_share", status.history_complete === false ? "incomplete" : formatShare(status.retained_share));
+  setContent("replicated_list_share", formatShare(status.replicated_list_share));
   setContent("pending_deletions", status.log?.erasure?.pending_deletion_count.toLocaleString("en") ?? "–");
   setContent("age", status.version ? formatDuration(status.graph_age_seconds) : "–");
   setContent("saved-count", status.log?.row_count.toLocaleString("en") ?? "–");

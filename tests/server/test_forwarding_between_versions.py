@@ -1,4 +1,4 @@
-"""A server that has no memory for the current version forwards its reads."""
+"""A server that has left its version, and lacks the current one, forwards its reads."""
 
 from unittest.mock import Mock
 
@@ -13,7 +13,7 @@ from tests.support.local_server import start_local_server
 
 
 @pytest.mark.parametrize("target", ["/v1/recommendations?user_id=a", "/v1/similar-items?item_id=a"])
-@pytest.mark.parametrize("initial_state", [ServingState(lacks_memory=True), ServingState(version=1)])
+@pytest.mark.parametrize("initial_state", [ServingState(is_between_versions=True), ServingState(version=1)])
 @pytest.mark.parametrize("has_peer", [True, False])
 async def test_read_is_forwarded_once(tmp_path, target, initial_state, has_peer):
     """`ServingState(version=1)` has no lease, so the read waits for a switch to the refused version."""
@@ -27,7 +27,7 @@ async def test_read_is_forwarded_once(tmp_path, target, initial_state, has_peer)
         yield read_peer()
 
     async def confirm_version():
-        server._state.write(ServingState(lacks_memory=True))
+        server._state.write(ServingState(is_between_versions=True))
         return False
 
     async with start_local_server(tmp_path) as server, httpx.AsyncClient(timeout=120, trust_env=False) as client:

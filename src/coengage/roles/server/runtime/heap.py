@@ -1,0 +1,29 @@
+"""Returns the main process's freed memory to the system."""
+
+import asyncio
+import ctypes
+from typing import NoReturn
+
+import pyarrow as pa
+
+_TRIM_INTERVAL = 5.0
+_LIBC = ctypes.CDLL(None)
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From <malloc.h>.
+
+
+def configure_allocators() -> None:
+    """Unmap the largest buffers when they are freed. By default, each thread of a replay retains its own."""
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 << 20)  # Above an import's batch, whose buffers would fault in again.
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, 128 << 20)
+    _LIBC.mallopt(_M_ARENA_MAX, 1)  # `malloc_trim` frees the end of no other arena.
+    pa.set_memory_pool(pa.system_memory_pool())
+
+
+async def trim_heap() -> None:
+    await asyncio.to_thread(_LIBC.malloc_trim, 0)
+
+
+async def trim_heap_periodically() -> NoReturn:
+    while True:
+        await asyncio.sleep(_TRIM_INTERVAL)
+        await trim_heap()

@@ -1,0 +1,147 @@
+"""A live state stays within its fixed memory, flags what it drops, and requests a build exactly when that helps."""
+
+import asyncio
+import contextlib
+from unittest.mock import AsyncMock, Mock, patch
+
+import pytest
+
+from coengage.live.version_size import estimate_version_bytes
+from coengage.log.tail.tailer import LogChunk
+from coengage.publication.records import BuildStatus
+from coengage.publication.store import SERVER_BUILD_REQUEST_KEY
+from coengage.retrieval.requests import U2U2I
+from coengage.retrieval.shard import Shard
+from coengage.roles.server.runtime.shared_memory import SharedFile
+from coengage.roles.server.versions import build_requests
+from tests.server.test_live_feed import GRAPH, SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
+from tests.support.attribute_reference import create_attributes
+from tests.support.live_events import NOW_MS, create_hides
+from tests.support.serving_files import write_graph
+
+# ruff: noqa: F811
+MIB = 1 << 20
+
+
+async def requests_build(server):
+    with patch.object(build_requests, "request_successor", AsyncMock()) as request_successor:
+        await build_requests.check_live_state(None, 1, server.feed)
+    return request_successor.called
+
+
+def create_long_ids(start, count):
+    return [f"{number:0256}" for number in range(start, start + count)]
+
+
+async def test_events_request_a_build_and_are_then_dropped_within_the_versions_memory(cluster):
+    cluster.version_limit = estimate_version_bytes(cluster.manifest, 1) + 16 * MIB
+    server, states = await cluster.start_server(1), []
+    for offset in range(1, 300):
+        await server.apply_log(
+            [create_chunk(create_long_ids(1000 * offset, 1000), offset, SECOND_SHARD_USERS[:1])], offset
+        )
+        states.append((await requests_build(server), server.recommend(SECOND_SHARD_USERS[0])["pool_degraded"]))
+        assert server.feed.budget.get_free_bytes() > 0
+    assert list(dict.fromkeys(states)) == [(False, False), (True, False), (True, True)] and states == sorted(states)
+    assert server.feed.budget.get_event_bytes() > 12 * MIB
+    assert "live events reached their limit" in ";".join(server.feed.list_degradations())
+
+
+async def test_hides_in_a_full_state_take_no_more_memory_and_all_apply(cluster):
+    server, user_ids = await cluster.start_server(1), SECOND_SHARD_USERS
+    await server.apply_log([create_chunk(["seed", "shown", "hidden"], 1, user_ids[:1])], 1)
+    server.set_free_bytes(20 * MIB)
+    item_ids = [*create_long_ids(0, 200_000), "hidden"]
+    for start in range(0, len(item_ids), 5000):
+        await server.apply_log([LogChunk(hides=create_hides(item_ids[start : start + 5000]))], 2)
+    assert server.loaded.local_shard.live.items.new_keys.arena.usage.size < 20 * MIB
+    await server.apply_log([create_chunk(["seed", item_ids[0], item_ids[-2]], 3, user_ids[1:2])], 3)
+    response = server.recommend(user_ids[2], seed_items=[b"seed"], sources=U2U2I)
+    assert (response["items"], response["pool_degraded"]) == (["shown"], True)
+    assert "the live state fills its memory" in ";".join(server.feed.list_degradations())
+    assert not await requests_build(server)  # The next version would hold the same IDs.
+
+
+async def test_dropped_upsert_sets_the_flag(cluster):
+    server = await cluster.start_server(1)
+    server.set_free_bytes(0)
+    await server.apply_log([LogChunk(attributes=create_attributes({"tent": {"category": ["camping"]}}))], 1)
+    assert server.recommend(SECOND_SHARD_USERS[0])["pool_degraded"]
+
+
+@pytest.mark.parametrize("has_complete_replica", [True, False])
+async def test_peer_is_degraded_only_if_every_replica_has_dropped_events(cluster, has_complete_replica):
+    incomplete, chunks = await cluster.start_server(1), [create_chunk(["seed", "new"], 1, SECOND_SHARD_USERS[:1])]
+    incomplete.set_free_bytes(0)
+    await incomplete.apply_log(chunks, 1)
+    if has_complete_replica:
+        await (await cluster.start_server(1)).apply_log(chunks, 1)
+    await (peer := await cluster.start_server(0)).wait_for_streams(1)
+    response = peer.recommend(seed_items=[b"seed"], sources=U2U2I)
+    assert (response["items"], response["pool_degraded"]) == (["new"] * has_complete_replica, not has_complete_replica)
+
+
+async def test_registered_and_hidden_ids_are_not_event_bytes(cluster):
+    server, ids = await cluster.start_server(1), create_long_ids(0, 2000)
+    server.feed._loaded.live_bytes = 100_000
+    attributes = create_attributes({item_id: {"category": ["camping"]} for item_id in ids[:1000]})
+    await server.apply_log([LogChunk(hides=create_hides(ids[1000:]), attributes=attributes)], 1)
+    await server.apply_log([create_chunk(["new"], 2, SECOND_SHARD_USERS[:1])], 2)
+    assert (await requests_build(server), server.feed.has_dropped_rows()) == (False, False)
+
+
+@pytest.mark.parametrize("has_new_ids", [True, False])
+async def test_unhidden_ids_request_a_build(cluster, has_new_ids):
+    cluster.live_bytes = MIB
+    server = await cluster.start_server(1)
+    for number in range(10):
+        item_ids = create_long_ids(300 * number * has_new_ids, 300)
+        await server.apply_log([LogChunk(hides=create_hides(item_ids, value)) for value in (True, False)], 1)
+    assert await requests_build(server) == has_new_ids
+
+
+async def test_changed_attribute_values_request_a_build_before_they_fill_their_arena(cluster):
+    cluster.live_bytes = 64 * MIB
+    server, offset = await cluster.start_server(1), 0
+    while not await requests_build(server):
+        items = {f"item-{index}": {"offer": [f"{offset}-{index:0240}"]} for index in range(1000)}
+        await server.apply_log([LogChunk(attributes=create_attributes(items))], offset := offset + 1)
+        assert not server.loaded.local_shard.live.attributes.totals.incomplete_attributes
+
+
+async def test_activity_log_shrinks_to_its_share_and_counts_once_a_build_would_free_it(cluster):
+    server = await cluster.start_server(1)
+    (log := server.feed._writer.activity_log).limit_complete_size(1000)
+    await server.apply_log([create_chunk(["seed"], 1, SECOND_SHARD_USERS[:1600])], 1)
+    complete_size, event_bytes, server.now_ms = log.get_size(), server.feed.budget.get_event_bytes(), NOW_MS + 62_000
+    await server.apply_log([], 2)
+    assert 0 < log.get_size() < complete_size / 10 and server.feed.budget.get_event_bytes() == event_bytes
+    server.now_ms = NOW_MS + 1_000_000
+    await server.apply_log([], 3)
+    assert server.feed.budget.get_event_bytes() == event_bytes + log.get_size()
+
+
+@pytest.mark.parametrize(
+    ("version", "build", "request_count"),
+    [
+        (2, BuildStatus(), 1),
+        (1, BuildStatus(), 0),
+        (2, BuildStatus(state="building"), 0),
+        (2, BuildStatus(failure_count=1), 0),
+    ],
+)
+async def test_all_servers_together_request_at_most_one_build(etcd, monkeypatch, version, build, request_count):
+    status = Mock(current=Mock(version=2), previous=None, build=build)
+    monkeypatch.setattr(build_requests, "read_status", AsyncMock(return_value=status))
+    await asyncio.gather(*(build_requests.request_successor(etcd, version) for _ in range(5)))
+    request = await etcd.get(SERVER_BUILD_REQUEST_KEY)
+    assert (request.version if request else 0) == request_count
+
+
+def test_item_queues_are_allocated_with_the_live_state(tmp_path):
+    with contextlib.closing(SharedFile("live")) as live_file:
+        shard = Shard(write_graph(GRAPH, tmp_path), 0, tmp_path, live_file.path)
+        initial_size = live_file.get_allocated_size()
+        for array in (shard.live.item_queues.words, shard.live.item_queues.stamps):
+            array.values.fill(1)
+        assert live_file.get_allocated_size() == initial_size
