@@ -15,7 +15,6 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
-from coengage.client.connection import Endpoint, Request
 from coengage.client.retry_budget import RetryBudget
 from coengage.core.errors import OverloadError
 from coengage.core.ids import get_slots, hash_ids
@@ -324,18 +323,6 @@ async def test_small_backfill_batch_is_hedged_like_a_live_one(client, servers, m
     share_faults(servers, ["hang"])
     assert (await client.send_events([EVENT], backfill=True)).accepted == 1
     assert count_requests(servers) >= 2
-
-
-async def test_probe_is_answered_while_a_request_is_pending(servers):
-    async def is_probe_answered():
-        return endpoint.probe_answered_at and servers[0].requests
-
-    endpoint, servers[0].faults = Endpoint(servers[0].url, None, None), ["hang"]
-    response = endpoint.send(Request("GET", "/v1/status"))
-    endpoint.send_probe(timeout=600)
-    await wait_until_async(is_probe_answered, "the probe's response")
-    assert response.cancel()
-    endpoint.close()
 
 
 async def test_writes_stop_hedging_when_all_servers_are_slow(servers, monkeypatch):

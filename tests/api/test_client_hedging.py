@@ -1,16 +1,20 @@
 """Hedging of large batches, with the default delays. The network and the clock are simulated."""
 
 import asyncio
-import contextlib
 import json
+import socket
+import sys
+import time
 from types import SimpleNamespace
 
 import pytest
 
 from coengage import AsyncClient, UnavailableError
-from coengage.client.connection import Endpoint, Response
+from coengage.client.connection import Endpoint, Request, Response
+from coengage.client.upload_progress import UploadProgress
 from coengage.events.decoding import decode_events
 from tests.support.clocks import use_virtual_time
+from tests.support.waiting import wait_until_async
 
 SERVER_URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
 LARGE_BATCH = [{"user_id": f"{index:0100}", "item_id": "tent", "timestamp": 1767225600} for index in range(1000)]
@@ -20,15 +24,15 @@ TICK_SECONDS = 0.01
 class SimulatedNetwork:
     """Replaces `Endpoint.send`. Concurrent uploads share one link, on which LARGE_BATCH takes `upload_seconds`."""
 
-    def __init__(self, monkeypatch, upload_seconds=0.0, is_first_upload_stalled=False, are_probes_answered=True):
+    def __init__(self, monkeypatch, upload_seconds=0.0, is_first_upload_stalled=False, status=200):
         self._loop = asyncio.get_running_loop()
         self._upload_seconds = upload_seconds
         self._is_first_upload_stalled = is_first_upload_stalled
-        self._are_probes_answered = are_probes_answered
+        self._status = status
         self._active_upload_count = 0
         self._upload_times = []
         clock = SimpleNamespace(monotonic=self._loop.time)
-        for module in ("async_client", "connection", "failover", "write_order"):
+        for module in ("async_client", "connection", "failover", "upload_progress", "write_order"):
             monkeypatch.setattr(f"coengage.client.{module}.time", clock)
         monkeypatch.setattr(Endpoint, "send", lambda *arguments: self._loop.create_task(self._respond(*arguments)))
 
@@ -43,19 +47,19 @@ class SimulatedNetwork:
             if self._is_first_upload_stalled and len(self._upload_times) == 1:
                 await asyncio.Event().wait()
             result["accepted"] = len(decode_events(request.body, request.content_type, None, 0))
-            await self._transfer_body(self._upload_seconds * result["accepted"] / len(LARGE_BATCH))
-        elif request.target == "/healthz" and not self._are_probes_answered:
-            await asyncio.Event().wait()
+            await self._transfer_body(self._upload_seconds * result["accepted"] / len(LARGE_BATCH), request.progress)
         await asyncio.sleep(TICK_SECONDS)
         endpoint.received_at = self._loop.time()
-        return Response(200, json.dumps(result).encode())
+        return Response(self._status if "accepted" in result else 200, json.dumps(result).encode())
 
-    async def _transfer_body(self, remaining_seconds):
+    async def _transfer_body(self, remaining_seconds, progress):
+        started_at = self._loop.time()
         self._active_upload_count += 1
         try:
             while remaining_seconds > 0:
                 await asyncio.sleep(TICK_SECONDS)
                 remaining_seconds -= TICK_SECONDS / self._active_upload_count
+                progress.record_progress(started_at)
         finally:
             self._active_upload_count -= 1
 
@@ -65,47 +69,49 @@ async def send_large_batch(urls=SERVER_URLS, backfill=False, **client_options):
         assert (await client.send_events(LARGE_BATCH, backfill=backfill)).accepted == len(LARGE_BATCH)
 
 
-@pytest.mark.parametrize(
-    ("faults", "timeout", "expected_delays"),
-    [
-        ({"upload_seconds": 3.9}, 10, [0]),
-        ({"is_first_upload_stalled": True, "are_probes_answered": False}, 10, [0, 0.4]),
-        ({"is_first_upload_stalled": True}, 10, [0, 4]),
-        ({"is_first_upload_stalled": True}, 3, [0, 1.5]),
-    ],
-    ids=["slow link", "paused server", "stalled write", "short timeout"],
-)
+@pytest.mark.parametrize("urls", [SERVER_URLS, SERVER_URLS[0]], ids=["own URLs", "load balancer"])
+@pytest.mark.parametrize(("backfill", "expected_delay"), [(False, 0.4), (True, 2.4)], ids=["live", "backfill"])
 @use_virtual_time
-async def test_large_live_batch_is_hedged_later_while_probes_succeed(monkeypatch, faults, timeout, expected_delays):
-    network = SimulatedNetwork(monkeypatch, **faults)
-    await send_large_batch(timeout=timeout)
-    assert network.list_upload_delays() == pytest.approx(expected_delays, abs=TICK_SECONDS)
-
-
-@pytest.mark.parametrize(
-    ("faults", "expected_delays"),
-    [({"upload_seconds": 55}, [0]), ({"is_first_upload_stalled": True, "are_probes_answered": False}, [0, 2.4])],
-    ids=["slow link", "paused server"],
-)
-@use_virtual_time
-async def test_large_backfill_batch_is_hedged_only_if_probes_fail(monkeypatch, faults, expected_delays):
-    network = SimulatedNetwork(monkeypatch, **faults)
-    await send_large_batch(backfill=True)
-    assert network.list_upload_delays() == pytest.approx(expected_delays, abs=TICK_SECONDS)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="connectors6-1: another server answers the probes")
-@pytest.mark.parametrize(("backfill", "max_delay"), [(False, 0.5), (True, 2.5)], ids=["live", "backfill"])
-@use_virtual_time
-async def test_large_batch_is_hedged_if_its_server_is_paused_behind_a_load_balancer(monkeypatch, backfill, max_delay):
+async def test_large_batch_is_hedged_if_its_server_is_paused(monkeypatch, urls, backfill, expected_delay):
     network = SimulatedNetwork(monkeypatch, is_first_upload_stalled=True)
-    with contextlib.suppress(UnavailableError):
-        await send_large_batch(SERVER_URLS[0], backfill)
-    assert sum(delay <= max_delay for delay in network.list_upload_delays()) == 2
+    await send_large_batch(urls, backfill)
+    assert network.list_upload_delays() == pytest.approx([0, expected_delay], abs=0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="connectors6-2: a hedge shares the link")
+@pytest.mark.parametrize(("backfill", "upload_seconds"), [(False, 8), (False, 55), (True, 55)])
 @use_virtual_time
-async def test_large_live_batch_passes_a_link_that_carries_it_within_the_timeout(monkeypatch):
-    SimulatedNetwork(monkeypatch, upload_seconds=8)
-    await send_large_batch(timeout=10)
+async def test_advancing_upload_is_not_hedged_and_does_not_time_out(monkeypatch, backfill, upload_seconds):
+    network = SimulatedNetwork(monkeypatch, upload_seconds)
+    await send_large_batch(backfill=backfill, timeout=10)
+    assert network.list_upload_delays() == [0]
+
+
+@use_virtual_time
+async def test_timeout_counts_the_time_of_all_uploads_but_one(monkeypatch):
+    SimulatedNetwork(monkeypatch, upload_seconds=8, status=503)
+    with pytest.raises(UnavailableError):
+        await send_large_batch(timeout=10)
+    assert asyncio.get_running_loop().time() == pytest.approx(18, abs=0.1)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux reports the acknowledged bytes")
+async def test_progress_follows_what_the_server_reads():
+    async def has_stalled():
+        return time.monotonic() - progress.progressed_at > 0.3
+
+    async def has_advanced_after_read():
+        await asyncio.get_running_loop().sock_recv(connection, 1 << 14)
+        return progress.progressed_at > stalled_at
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 14)
+        server.setblocking(False)
+        endpoint, progress = Endpoint(f"http://127.0.0.1:{server.getsockname()[1]}", None, None), UploadProgress()
+        response = endpoint.send(Request("POST", "/v1/events", bytes(1 << 20), progress=progress))
+        with (connection := (await asyncio.get_running_loop().sock_accept(server))[0]):
+            await asyncio.get_running_loop().sock_recv(connection, 1)
+            await wait_until_async(has_stalled, "a stall")
+            stalled_at = progress.progressed_at
+            await wait_until_async(has_advanced_after_read, "progress")
+            assert response.cancel()
+        endpoint.close()

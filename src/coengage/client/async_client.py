@@ -15,12 +15,13 @@ from urllib.parse import quote
 import msgspec
 
 from coengage.client.connection import Endpoint, Request
-from coengage.client.failover import RESPONSIVE_HEDGE_FACTOR, SILENT_PROBE_INTERVALS, EndpointPool, get_body
+from coengage.client.failover import EndpointPool, get_body
 from coengage.client.json_events import send_json_events, send_json_rows
 from coengage.client.json_records import convert_item
 from coengage.client.routing import ShardRouter
 from coengage.client.shared_version import SharedVersion
 from coengage.client.threads import load_arrow_module, run_callback, run_in_thread
+from coengage.client.upload_progress import UploadProgress
 from coengage.client.write_order import MAX_WRITE_SECONDS, WriteOrder
 from coengage.core.errors import BatchTooLargeError, CoengageError, UnavailableError
 from coengage.core.results import (
@@ -54,7 +55,8 @@ READ_HEDGE_SECONDS = 0.015
 READ_HEDGE_FACTOR = 3  # Times the median latency. A server that batches is silent for up to twice that median.
 WRITE_HEDGE_SECONDS = 0.4  # With RESPONSIVE_HEDGE_FACTOR, a server that answers only reads delays a write by 4 s.
 BULK_HEDGE_SECONDS = 3.0
-PROBE_INTERVAL_SECONDS = 0.8
+BACKFILL_HEDGE_SECONDS = 2.4
+MIN_WRITE_BYTES_PER_SECOND = 4 << 20  # A busy server saves a batch at least this fast.
 MIN_BULK_BYTES = 64 << 10
 MIN_BULK_TIMEOUT_SECONDS = 60.0
 ROLLBACK_TIMEOUT_SECONDS = 600.0
@@ -134,7 +136,7 @@ class AsyncClient:
         self._event_types_expiry = 0.0
         self._is_importer_loaded = False
         self._median_read_seconds = READ_HEDGE_SECONDS / READ_HEDGE_FACTOR
-        self._median_write_seconds = WRITE_HEDGE_SECONDS / 3
+        self._median_write_seconds: dict[float, float] = {}  # By the minimum hedge delay of the kind of batch.
 
     def __deepcopy__(self, _memo: object) -> Self:
         """Copies share the connections, the highest version and the order of writes."""
@@ -242,18 +244,15 @@ class AsyncClient:
             return time_ms
 
         async def send_hedged(request: Request, endpoint: Endpoint | None, started_at: float) -> bytes:
-            if backfill and len(request.body) >= MIN_BULK_BYTES:
-                request = request._replace(is_bulk=True)
-                return (await self._pool.send(request, timeout, PROBE_INTERVAL_SECONDS, endpoint, started_at)).body
+            is_large, progress = len(request.body) >= MIN_BULK_BYTES, UploadProgress()
+            min_delay = BACKFILL_HEDGE_SECONDS if is_large and backfill else WRITE_HEDGE_SECONDS
             # All servers share the log, so hedging while the log is slow only multiplies its load.
-            hedge_delay = max(WRITE_HEDGE_SECONDS, 3 * self._median_write_seconds)
-            if len(request.body) >= MIN_BULK_BYTES:  # Probes tell a slow link, which a hedge would share, from a pause.
-                max_hedge_delay = max(hedge_delay, min(RESPONSIVE_HEDGE_FACTOR * hedge_delay, timeout / 2))
-                request = request._replace(is_bulk=True, max_hedge_delay=max_hedge_delay)
-                hedge_delay /= SILENT_PROBE_INTERVALS
+            median_seconds = self._median_write_seconds.setdefault(min_delay, min_delay / 3)
+            hedge_delay = max(min_delay + len(request.body) / MIN_WRITE_BYTES_PER_SECOND, 3 * median_seconds)
+            request = request._replace(progress=progress if is_large else None)
             body, attempt = await self._pool.send(request, timeout, hedge_delay, endpoint, started_at)
-            is_slower = time.monotonic() - attempt.started_at > self._median_write_seconds
-            self._median_write_seconds *= 1.2 if is_slower else 1 / 1.2
+            is_slower = time.monotonic() - max(attempt.started_at, progress.progressed_at) > median_seconds
+            self._median_write_seconds[min_delay] *= 1.2 if is_slower else 1 / 1.2
             return body
 
         async def send_batch(request: Request) -> bytes:

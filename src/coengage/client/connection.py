@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import encodings.idna  # noqa: F401  `getaddrinfo` would import it in a thread, which a fork may interrupt.
-import math
 import socket
 import ssl
 import struct
@@ -16,6 +15,7 @@ import httptools
 
 from coengage.client.loop_local import LoopLocal
 from coengage.client.threads import run_in_thread
+from coengage.client.upload_progress import UploadProgress
 from coengage.core.errors import InvalidInputError, describe_option
 from coengage.core.write_ids import CALL_TIME_HEADER, WRITE_ID_HEADER
 
@@ -33,10 +33,9 @@ class Request(NamedTuple):
     target: str
     body: bytes = b""
     content_type: str = "application/json"
-    is_bulk: bool = False  # It may take long on a healthy server, so it is hedged only if probes get no response.
     write_id: str = ""
     call_time_ms: int = 0
-    max_hedge_delay: float = math.inf  # With `is_bulk`, the seconds after which it is hedged although probes succeed.
+    progress: UploadProgress | None = None  # With it, the request is not hedged while its upload advances.
 
 
 class Response(NamedTuple):
@@ -75,10 +74,12 @@ class Connection(asyncio.Protocol):
         self._response: asyncio.Future[Response] | None = None
         self._body_parts: list[bytes] = []
 
-    def send(self, message: bytes, response: asyncio.Future[Response]) -> None:
+    def send(self, message: bytes, response: asyncio.Future[Response], progress: UploadProgress | None) -> None:
         self._response = response
         response.add_done_callback(self._abort_if_cancelled)
         self.transport.write(message)
+        if progress:
+            progress.track_upload(self.transport, response)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -131,13 +132,13 @@ class ConnectionPool:
         self._loop = asyncio.get_running_loop()
         self.connections: set[Connection] = set()
         self._idle_connections: list[Connection] = []
-        self._waiting_requests: deque[tuple[bytes, asyncio.Future[Response]]] = deque()
+        self._waiting_requests: deque[tuple[bytes, asyncio.Future[Response], UploadProgress | None]] = deque()
         self._connect_tasks: set[asyncio.Task[None]] = set()
         self._is_growing = False
 
-    def send(self, message: bytes) -> asyncio.Future[Response]:
+    def send(self, message: bytes, progress: UploadProgress | None) -> asyncio.Future[Response]:
         response = self._loop.create_future()
-        self._waiting_requests.append((message, response))
+        self._waiting_requests.append((message, response, progress))
         self._dispatch_requests()
         if self._waiting_requests and not self._is_growing:
             self._grow()
@@ -196,7 +197,7 @@ class ConnectionPool:
 
     def _fail_waiting_requests(self, error: OSError) -> None:
         while self._waiting_requests:
-            _, response = self._waiting_requests.popleft()
+            _, response, _ = self._waiting_requests.popleft()
             if not response.cancelled():
                 response.set_exception(error)
 
@@ -221,7 +222,6 @@ class Endpoint:
         self._headers = f"Host: {parts.netloc}\r\n" + (f"Authorization: Bearer {api_key}\r\n" if api_key else "")
         self._pools = LoopLocal(lambda: ConnectionPool(self), ConnectionPool.close_sockets)
         self.received_at = 0.0
-        self.probe_answered_at = 0.0
         self.avoided_until = 0.0  # Nonzero from a failure until the next success.
         self.degraded_until = 0.0
         self._avoid_seconds = MIN_AVOID_SECONDS
@@ -233,18 +233,7 @@ class Endpoint:
             head += f"{WRITE_ID_HEADER}: {request.write_id}\r\n{CALL_TIME_HEADER}: {request.call_time_ms}\r\n"
         if request.method != "GET":
             head += f"Content-Type: {request.content_type}\r\nContent-Length: {len(request.body)}\r\n"
-        return self._pools.get_value().send(f"{head}\r\n".encode() + request.body)
-
-    def send_probe(self, timeout: float) -> None:
-        """Set `probe_answered_at` if the server's main process, which handles writes, answers within `timeout`."""
-
-        def record_response(probe: asyncio.Future[Response]) -> None:
-            if not probe.cancelled() and not probe.exception() and probe.result().status == 200:
-                self.probe_answered_at = time.monotonic()
-
-        probe = self.send(Request("GET", "/healthz"))
-        probe.add_done_callback(record_response)
-        asyncio.get_running_loop().call_later(timeout, probe.cancel)
+        return self._pools.get_value().send(f"{head}\r\n".encode() + request.body, request.progress)
 
     def record_failure(self) -> None:
         """Avoid this endpoint, at first briefly: a stall of several servers must not send all load to one."""

@@ -37,7 +37,6 @@ INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
 # A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
 RESPONSIVE_HEDGE_FACTOR = 10
-SILENT_PROBE_INTERVALS = 3
 
 
 class Attempt(NamedTuple):
@@ -147,8 +146,9 @@ class EndpointPool:
         attempts[tried[0].send(request)] = Attempt(tried[0], now)
         next_attempt_at = now + hedge_delay
         failures: list[UnavailableError] = []
+        base_deadline = deadline
         try:
-            while now < deadline:
+            while now < (deadline := extend_deadline(base_deadline, request)):
                 for future in await wait_for_attempts(list(attempts), min(next_attempt_at, deadline) - now):
                     attempt = attempts.pop(future)
                     try:
@@ -213,13 +213,15 @@ class EndpointPool:
         return min(INITIAL_BACKOFF_SECONDS * 2 ** min(round_count, 10), MAX_BACKOFF_SECONDS) * random.uniform(0.25, 1)
 
 
+def extend_deadline(deadline: float, request: Request) -> float:
+    """The time of one upload doesn't count, except against a write ID, whose deadline the servers enforce."""
+    return deadline + request.progress.upload_seconds if request.progress and not request.write_id else deadline
+
+
 def get_hedge_time(attempt: Attempt, hedge_delay: float, request: Request) -> float:
     """Return a past time if `attempt` should be hedged now, or else the time of the next check."""
-    if request.is_bulk:
-        timeout = SILENT_PROBE_INTERVALS * hedge_delay
-        attempt.endpoint.send_probe(timeout)
-        silent_since = max(attempt.started_at, attempt.endpoint.probe_answered_at)
-        return min(silent_since + timeout, time.monotonic() + hedge_delay, attempt.started_at + request.max_hedge_delay)
+    if progress := request.progress:  # After a slow upload, buffers on the way may need a while to drain.
+        return max(attempt.started_at, progress.progressed_at) + max(hedge_delay, progress.upload_seconds / 4)
     silent_since = max(attempt.started_at, attempt.endpoint.received_at)
     return min(silent_since + hedge_delay, attempt.started_at + RESPONSIVE_HEDGE_FACTOR * hedge_delay)
 
