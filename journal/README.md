@@ -62,6 +62,7 @@ and link its successor from its first paragraph.
 - [Declared memory](decisions/memory/declared-memory.md)
 - [Serving files and rounds](decisions/memory/serving-files.md)
 - [Serving from a sealed copy](decisions/memory/shard-image.md)
+- [Short history rows](decisions/memory/short-history-rows.md)
 - [Shard reads in kernels, and what else release 0.3.0 made cheaper](decisions/memory/shard-read-kernels.md)
 
 ### Requests

@@ -1,6 +1,5 @@
 """A deletion removes the items of only deleted users, and nothing else."""
 
-import functools
 from pathlib import Path
 
 import pytest
@@ -70,22 +69,35 @@ def test_deleting_imported_users_keeps_live_counts():
     assert get_scores(recommender) == pytest.approx(expected, rel=1e-3)
 
 
-def test_removal_of_old_engagements_keeps_recent_live_counts():
-    """The history dates all engagements of the pair at the newest one."""
-    events = create_events(["deleted"], ["trend"] * 50, 90 * 86_400_000, "purchase") + create_events(
-        ["deleted"], ["trend"]
-    )
-    scores = []
-    for is_deletion_first in True, False:
-        recommender = fit_events(events)
-        calls = [
-            functools.partial(recommender.delete_users, ["deleted"]),
-            functools.partial(recommender.send_events, create_events(USER_IDS[:5], ["trend"])),
-        ]
-        for call in calls if is_deletion_first else calls[::-1]:
-            call()
-        scores.append(get_scores(recommender)["trend"])
-    assert scores[0] == pytest.approx(scores[1], rel=1e-3)
+def test_deletion_keeps_the_trending_counts_of_the_version():
+    deleted_users = list_ids("deleted", 300)
+    recommender = fit_events(create_events([*deleted_users, *USER_IDS[:5]], ["trend", "item-0"]))
+    expected = get_scores(recommender)
+    recommender.delete_users(deleted_users)
+    assert get_scores(recommender) == expected
+
+
+def test_items_of_a_deleted_bot_leave():
+    """The version has no trending counts for them."""
+    recommender = fit_events(create_events(["bot"], ["item-0", "private"] * 200))
+    recommender.upsert_items([{"item_id": "private", "tag": "a"}])
+    assert recommender.recommend("visitor", filter={"tag": "a"}).items == ["private"]
+    recommender.delete_users(["bot"])
+    assert recommender.recommend("visitor", filter={"tag": "a"}).items == []
+
+
+def test_items_of_deleted_users_of_the_version_do_not_use_up_the_trending_list():
+    spam_users, spam_ids = list_ids("spammer", 300), list_ids("spam", 3 * LEADER_COUNT)
+    events = [
+        event
+        for row, user_id in enumerate(spam_users)
+        for item_id in spam_ids[row::300]
+        for event in create_events([user_id], [item_id], 0, "purchase")
+    ]
+    recommender = fit_events(events)
+    recommender.delete_users(spam_users[1:])
+    recommender.send_events(create_events(spam_users[:1], ["new"]))
+    assert get_scores(recommender).keys() == {*PUBLIC_ITEMS, *spam_ids[::300], "new"}
 
 
 def test_item_with_a_live_user_stays_although_another_item_holds_its_counter(monkeypatch):

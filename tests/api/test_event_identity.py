@@ -1,4 +1,4 @@
-"""Which live events count: each distinct event of a type with a weight above 0, once."""
+"""Which live events count: each event of a type with a weight above 0 that the version can't have read, once."""
 
 import itertools
 from pathlib import Path
@@ -29,9 +29,9 @@ STORED_EVENTS = [
 ]
 
 
-def fit_events(events, weights=TYPE_WEIGHTS):
+def fit_events(events, weights=TYPE_WEIGHTS, clock=lambda: NOW_MS / 1000):
     config = {"events": {"weights": weights}, "ranking": {"tune": False}}
-    return Recommender.fit(events, config, clock=lambda: NOW_MS / 1000, on_progress=None)
+    return Recommender.fit(events, config, clock=clock, on_progress=None)
 
 
 def get_trending_score(recommender, item_id):
@@ -39,26 +39,35 @@ def get_trending_score(recommender, item_id):
     return result.scores[result.items.index(item_id)]
 
 
-def test_only_a_copy_of_a_stored_event_is_a_retry():
+def test_copy_of_a_stored_event_is_a_retry():
+    old_events = [create_event("user-1", f"old-{day}", "type-0", day * DAY_MS) for day in range(1, 100)]
+    events, now_ms = BASE_EVENTS + STORED_EVENTS + old_events, NOW_MS
+    recommender = fit_events(events, clock=lambda: now_ms / 1000)
+    now_ms += 60_000  # The copy of the event with a future timestamp is then newer than its history entry.
+    expected = recommender.recommend("visitor", count=1000)
+    recommender.send_events(events)
+    assert recommender.recommend("visitor", count=1000) == expected
+
+
+@pytest.mark.parametrize(
+    ("event_type", "age_ms", "is_counted"),
+    [("type-9", 9000, True), ("type-2", 12_000, True), ("type-1", 12_000, False), ("type-9", 9999, False)],
+)
+def test_event_counts_if_it_is_newer_than_its_history_entry_or_has_another_type(event_type, age_ms, is_counted):
     recommender = fit_events(BASE_EVENTS + STORED_EVENTS)
-    expected = recommender.recommend("visitor")
-    recommender.send_events(BASE_EVENTS + STORED_EVENTS)
-    assert recommender.recommend("visitor") == expected
-    for event_type, age_ms in ("type-1", 12_000), ("type-8", 10_000), ("type-9", 9_999), ("type-9", 10_001):
-        score = get_trending_score(recommender, "item-9")
-        recommender.send_events([create_event("user-0", "item-9", event_type, age_ms)])
-        assert get_trending_score(recommender, "item-9") > score, (event_type, age_ms)
+    score = get_trending_score(recommender, "item-9")
+    recommender.send_events([create_event("user-0", "item-9", event_type, age_ms)])
+    assert (get_trending_score(recommender, "item-9") > score) == is_counted
 
 
-def test_late_event_counts_on_a_graph_of_release_0_5_0():
+@pytest.mark.parametrize(("age_ms", "is_counted"), [(60_000, False), (58_000, True)])
+def test_retry_is_recognized_on_a_graph_of_release_0_5_0(age_ms, is_counted):
     """In that graph, user-0 has a click of item-0 that is 60 s old."""
     directory = Path(__file__).parents[1] / "retrieval/serving_files_v4"
     recommender = Recommender.load(directory, clock=lambda: NOW_MS / 1000)
     score = get_trending_score(recommender, "item-0")
-    recommender.send_events([create_event("user-0", "item-0", "click", 60_000)])
-    assert get_trending_score(recommender, "item-0") == score
-    recommender.send_events([create_event("user-0", "item-0", "click", 62_000)])
-    assert get_trending_score(recommender, "item-0") > score
+    recommender.send_events([create_event("user-0", "item-0", "click", age_ms)])
+    assert (get_trending_score(recommender, "item-0") > score) == is_counted
 
 
 @pytest.mark.parametrize("is_live", [False, True], ids=["fitted", "live"])

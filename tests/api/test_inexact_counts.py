@@ -1,100 +1,17 @@
-"""After a deletion, a trending count equals that of the remaining users, or responses have `pool_degraded`."""
+"""After a deletion, a count's live part equals that of the remaining users, or responses have `pool_degraded`."""
 
-import random
-
-import numpy as np
 import pytest
 
-from coengage.graph import trends
-from coengage.index import histories
-from tests.api.test_deleted_repeat_users import create_daily_events
 from tests.api.test_deleted_users import USER_IDS, create_events, fit_events, get_scores, list_ids
 
 OTHER_EVENTS = create_events(USER_IDS[:5], ["trend"]) + create_events(USER_IDS[:5], ["reference"])
-SINGLE_EVENTS = create_events(list_ids("single", 300), ["trend"])
-REPEAT_EVENTS = create_daily_events(list_ids("repeat", 5), 100)
 BULK_USER_IDS = list_ids("deleted", 20_000)
 
 
-@pytest.fixture
-def emulate_release_0_5_0(monkeypatch):
-    """Build histories without appendixes, and counts without rounding or account weights."""
-    monkeypatch.setattr(
-        "coengage.index.encoders.encode_histories", lambda entries, *_: histories.encode_histories(entries)
-    )
-    monkeypatch.setattr(
-        "coengage.build.stages.indexes.compute_trend_weights", lambda degrees: np.ones(len(degrees), np.float32)
-    )
-    monkeypatch.setattr(
-        "coengage.build.stages.indexes.count_trends",
-        lambda gains, pairs, _, time: trends.count_trends(
-            gains, pairs, trends.sum_pair_counts(gains, pairs.timestamps), time
-        ),
-    )
-
-
-def delete_event_users(deleted_events):
-    """Return a model in which `trend` and `reference` have the same remaining events."""
-    recommender = fit_events(deleted_events + OTHER_EVENTS)
-    for user_id in dict.fromkeys(event["user_id"] for event in deleted_events):
-        recommender.delete_users([user_id])
-    return recommender
-
-
-@pytest.mark.parametrize(
-    "events",
-    [
-        pytest.param(REPEAT_EVENTS, id="repeats"),
-        pytest.param(SINGLE_EVENTS, id="single-clicks"),
-        pytest.param(REPEAT_EVENTS + SINGLE_EVENTS, id="repeats-first"),
-        pytest.param(SINGLE_EVENTS + REPEAT_EVENTS, id="repeats-last"),
-        pytest.param(create_events(list_ids("bot", 2), ["trend", *["private"] * 400]), id="repeating-bots"),
-        pytest.param(create_events(list_ids("bot", 2), ["trend", *list_ids("private", 4500)]), id="crawlers"),
-    ],
-)
-def test_inexact_estimates_set_the_flag(emulate_release_0_5_0, events):
-    assert delete_event_users(events).recommend("visitor").pool_degraded
-
-
-@pytest.mark.parametrize(
-    "events",
-    [
-        pytest.param(SINGLE_EVENTS[:10], id="new-accounts"),
-        pytest.param(create_events(["ordinary"], ["trend", *["private"] * 20]), id="ordinary-user"),
-    ],
-)
-def test_accurate_estimates_set_no_flag(emulate_release_0_5_0, events):
-    scores = get_scores(delete_event_users(events))
-    assert scores["trend"] == pytest.approx(scores["reference"], rel=0.05)
-
-
-def test_unflagged_scores_equal_those_of_the_remaining_users(emulate_release_0_5_0):
-    generator, flags = random.Random(0), set()
-    for user_count in 1, 2, 3, 4, 6, 10, 20, 50:
-        events = []
-        for _ in range(2 * user_count):
-            age_ms, event_type = 1000 * int(2 ** generator.uniform(0, 23)), generator.choice(["click", "like"])
-            events += create_events([f"deleted-{generator.randrange(3 * user_count)}"], ["trend"], age_ms, event_type)
-        recommender = delete_event_users(events)
-        flags.add(is_degraded := recommender.recommend("visitor").pool_degraded)
-        if not is_degraded:
-            scores = get_scores(recommender)
-            assert scores["reference"] == pytest.approx(scores["trend"], rel=0.25)
-    assert flags == {False, True}
-
-
-@pytest.mark.parametrize("is_live", [False, True])
-def test_rounding_errors_of_a_bulk_deletion_set_the_flag_until_the_count_is_exact(is_live):
-    events = create_events([*BULK_USER_IDS, "last"], ["trend"], 0, "purchase")
-    recommender = fit_events(OTHER_EVENTS if is_live else OTHER_EVENTS + events)
-    if is_live:
-        recommender.send_events(events)
-    last_user_ids = ["last"] if is_live else ["last", *USER_IDS[:5]]
-    for user_ids, is_degraded in (
-        (BULK_USER_IDS[:10_000], False),
-        (BULK_USER_IDS[10_000:], True),
-        (last_user_ids, False),
-    ):
+def test_rounding_errors_of_a_bulk_deletion_set_the_flag_until_the_count_is_exact():
+    recommender = fit_events(OTHER_EVENTS)
+    recommender.send_events(create_events([*BULK_USER_IDS, "last"], ["trend"], 0, "purchase"))
+    for user_ids, is_degraded in (BULK_USER_IDS[:10_000], False), (BULK_USER_IDS[10_000:], True), (["last"], False):
         recommender.delete_users(user_ids)
         assert recommender.recommend("visitor").pool_degraded is is_degraded
 
@@ -108,15 +25,6 @@ def test_flag_ends_when_later_events_outweigh_the_error():
     assert not recommender.get_similar_items("trend").pool_degraded
     recommender.delete_users(later_ids)
     assert recommender.recommend("visitor").pool_degraded
-
-
-def test_deleting_a_minority_of_many_buyers_sets_no_flag(emulate_release_0_5_0):
-    user_ids = list_ids("buyer", 300)
-    events = create_events(user_ids, ["trend"], 0, "purchase")
-    recommender = fit_events(events + create_events(user_ids[100:], ["reference"], 0, "purchase"))
-    recommender.delete_users(user_ids[:100])
-    scores = get_scores(recommender)
-    assert scores["trend"] == pytest.approx(scores["reference"], rel=0.05)
 
 
 def test_accumulated_errors_of_bulk_deletions_set_the_flag():

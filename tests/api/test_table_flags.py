@@ -2,12 +2,10 @@
 
 from coengage.index import histories
 from tests.api.test_deleted_users import create_events, fit_events, list_ids
+from tests.retrieval.test_removals import write_version_4_rows  # noqa: F401
 
 
-def test_table_is_degraded_after_a_deletion_from_a_truncated_history(monkeypatch):
-    monkeypatch.setattr(  # The rows of format version 4.
-        "coengage.index.encoders.encode_histories", lambda entries, *_: histories.encode_histories(entries)
-    )
+def test_table_is_degraded_after_a_deletion_from_a_truncated_history(write_version_4_rows):  # noqa: F811
     recommender = fit_events(create_events(["heavy"], list_ids("private", histories.HISTORY_LIMIT + 300)))
     for user_id, is_degraded in ("user-0", False), ("heavy", True):
         recommender.delete_users([user_id])

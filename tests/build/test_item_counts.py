@@ -19,10 +19,7 @@ from tests.support.graph_reference import ACKNOWLEDGED_AT, DEFAULT_WEIGHTS, crea
 
 
 def compute_pair_count(entries, half_life):
-    """The count is rounded to a twelfth of an octave at the pair's newest event."""
-    newest_time = entries[-1][1]
-    count = sum(gain * 2 ** ((time - newest_time) / half_life) for gain, time in entries)
-    return 2 ** (round(12 * math.log2(count)) / 12 + (newest_time - ACKNOWLEDGED_AT) / half_life)
+    return sum(gain * 2 ** ((time - ACKNOWLEDGED_AT) / half_life) for gain, time in entries)
 
 
 def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):

@@ -34,7 +34,7 @@ def test_encoded_files_are_valid(tmp_path, shard_count, replicate_ids):
         ("hot-lists", "hot_lists.ranks", 3, 0, "wrong ranks"),
         ("common", "popular_items", 9, 700, "popular_items"),
         ("users-0-128", "histories.data", 5, 9, "row 0 of histories"),
-        ("users-0-128", "histories.data", 10, 9, "row 0 of histories"),
+        ("users-0-128", "histories.data", 9, 9, "row 0 of histories"),
         ("clusters", "cluster_lists.range", 1, 5, "parts of cluster_lists"),
         ("item-lists-0-128", "item_lists.offsets", 1, 10**9, "wrong offsets"),
         ("item-lists-0-128", "item_lists.data", 5, 9, "row 0 of item_lists"),

@@ -3,39 +3,55 @@
 import numpy as np
 import pytest
 
-from coengage.index import histories, shard_files
-from coengage.migrations.serving_files import VERSION_2_HISTORY_LIMIT
+from coengage.index import encoders
+from coengage.index.formats import NO_INDEX
+from coengage.index.histories import HISTORY_LIMIT, HistoryHeader, encode_histories
+from coengage.jit.types import get_field_offset
+from coengage.migrations.history_rows import VERSION_2_HISTORY_LIMIT
 from coengage.retrieval.requests import U2U2I
 from tests.support.serving_files import Graph
 
 USER_IDS = [f"user-{number}" for number in range(20)]
 
 
+def patch_histories(monkeypatch, convert_table):
+    """Pass the arrays of each history table that is written, and the items of its rows, through `convert_table`."""
+
+    def encode_table(entries, *arguments):
+        return convert_table(encode_histories(entries, *arguments), entries.items.values, entries.offsets.values)
+
+    monkeypatch.setattr("coengage.index.encoders.encode_histories", encode_table)
+
+
+def mark_truncated(table, is_truncated):
+    table["data"][table["offsets"][:-1] + get_field_offset(HistoryHeader, "is_truncated")] = is_truncated
+    return table
+
+
 @pytest.fixture
-def omit_appendixes(monkeypatch):
-    """Write the rows of format version 4."""
+def write_version_4_rows(monkeypatch):
+    """Write the flags that the conversion of format version 4 sets."""
+    patch_histories(monkeypatch, lambda table, _, offsets: mark_truncated(table, np.diff(offsets) >= HISTORY_LIMIT))
+
+
+@pytest.fixture
+def omit_degrees(monkeypatch):
+    """Write the arrays that the conversion of format version 2 returns."""
+
+    def add_items(table, items, offsets):
+        is_truncated = np.diff(offsets) >= VERSION_2_HISTORY_LIMIT
+        return mark_truncated(table, is_truncated) | {"items": items, "full_count": np.array([is_truncated.sum()])}
+
+    patch_histories(monkeypatch, add_items)
+    encode_common, encode_item_ids = encoders.encode_common, encoders.encode_item_ids
     monkeypatch.setattr(
-        "coengage.index.encoders.encode_histories", lambda entries, *_: histories.encode_histories(entries)
+        encoders,
+        "encode_common",
+        lambda **fields: encode_common(**fields) | {"history_limit": np.array([VERSION_2_HISTORY_LIMIT])},
     )
-
-
-@pytest.fixture
-def omit_degrees(omit_appendixes, monkeypatch):
-    """Load the arrays that the conversion of format version 2 returns."""
-    decode_file = shard_files._decode_file
-
-    def decode_converted_file(*arguments):
-        arrays = decode_file(*arguments)
-        if "item_ids.codes" in arrays:
-            arrays["item_ids.codes"] = arrays["item_ids.codes"][:, :1].copy()
-        if "histories.data" in arrays:
-            rows = np.split(arrays["histories.data"], arrays["histories.offsets"])[1:-1]
-            items = [np.split(row[histories.HISTORY_HEADER_SIZE :].view(np.uint32), 2)[0] for row in rows]
-            arrays["histories.items"] = np.concatenate([np.zeros(0, np.uint32), *items])
-            arrays["histories.full_count"] = [sum(len(row) >= VERSION_2_HISTORY_LIMIT for row in items)]
-        return arrays | {"history_limit": [VERSION_2_HISTORY_LIMIT]}
-
-    monkeypatch.setattr(shard_files, "_decode_file", decode_converted_file)
+    monkeypatch.setattr(
+        encoders, "encode_item_ids", lambda *columns: encode_item_ids(*columns[:3], np.full_like(columns[3], NO_INDEX))
+    )
 
 
 def create_graph(heavy_item_count):
@@ -56,8 +72,8 @@ def test_users_of_all_shards_are_counted_without_degrees(omit_degrees, deploy, h
     assert (response["items"], response["pool_degraded"]) == ([], heavy_item_count == VERSION_2_HISTORY_LIMIT)
 
 
-def test_deletion_of_a_truncated_history_sets_the_flag_on_all_shards(omit_appendixes, deploy):
-    deployment = deploy(create_graph(histories.HISTORY_LIMIT + 1))
+def test_deletion_of_a_truncated_history_sets_the_flag_on_all_shards(write_version_4_rows, deploy):
+    deployment = deploy(create_graph(HISTORY_LIMIT + 1))
     for deleted_users, expected in (USER_IDS, False), (["heavy"], True):
         deployment.delete_users(deleted_users)
         assert {deployment.recommend(user_id)["pool_degraded"] for user_id in USER_IDS} == {expected}

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from coengage.config.events import get_weight_unit
+from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.index import formats
@@ -106,33 +106,39 @@ class ReferenceGraph:
         ]
 
     def _read_history_row(self, user_id):
-        """Return the newest time, the items, their details and the appendix."""
+        """Return the newest time, the details, the items and the fingerprints."""
         index, _ = self.find_node(formats.USER_IDS, user_id)
         if index is None:
-            return 0, [], [], [0]
+            return 0, [], [], []
         arrays, row = self._locate_row(formats.HISTORIES, index)
-        newest_time, length_word, _, *words = (
+        newest_time, item_count, count_word, *words = (
             arrays["data"][slice(*arrays["offsets"][row : row + 2])].view("<u4").tolist()
         )
-        length = length_word % 2**16
-        return newest_time, words[:length], words[length : 2 * length], words[2 * length :]
+        details, words = words[: count_word % 2**16], words[count_word % 2**16 :]
+        return newest_time, details, words[:item_count], words[item_count:]
 
-    def has_event(self, event):
-        first_word, *words = self._read_history_row(event["user_id"])[3]
-        has_count_levels, older_count = divmod(first_word, 2**31)
-        words = words[2 * older_count :]
+    def may_have_event(self, event, type_mask, time_ms):
+        history, (_, details, _, fingerprints) = (
+            self.read_history(event["user_id"]),
+            self._read_history_row(event["user_id"]),
+        )
+        position = next((row for row, entry in enumerate(history) if entry.item_id == event["item_id"]), None)
+        if position is None or (position < len(details) and not details[position] >> 8 & type_mask):
+            return False
         fingerprint = hash_id(event["item_id"]) + zlib.crc32(event["event_type"].encode()) + event["timestamp"]
-        return fingerprint % 2**32 in words[1 + 2 * words[0] if has_count_levels else 0 :]
+        latest_time_ms = history[min(position, len(details) - 1)].time_ms
+        return time_ms // 1000 <= latest_time_ms // 1000 or fingerprint % 2**32 in fingerprints
 
     def read_history(self, user_id):
-        """Return the user's engagements, newest first."""
-        (newest_time, items, details, _), history = self._read_history_row(user_id), []
-        for item, detail in zip(items, details, strict=True):
+        """Return the user's engagements, newest first. One without a detail is a click at the time -1."""
+        (newest_time, details, items, _), history = self._read_history_row(user_id), []
+        item_ids = [self.read_id(formats.ITEM_IDS, item) for item in items]
+        for item_id, detail in zip(item_ids, details, strict=False):
             exponent, mantissa = divmod(detail >> 17, 1024)
             age = (1024 + mantissa) << (exponent - 1) if exponent else mantissa
-            item_id, strength = self.read_id(formats.ITEM_IDS, item), 2 ** ((detail % 256 - 200) / 12)
+            strength = 2 ** ((detail % 256 - 200) / 12)
             history.append(Engagement(item_id, strength, 1000 * (newest_time - age), (detail >> 16) % 2))
-        return history
+        return history + [Engagement(item_id, quantize(math.log(2)), -1) for item_id in item_ids[len(details) :]]
 
 
 @dataclass
@@ -240,7 +246,8 @@ class ReferenceEngine:
     def _add_event(self, user, event, weight, time_ms):
         """Return false for a retry."""
         item_id, identity = event["item_id"], (event["item_id"], event["event_type"], event["timestamp"])
-        if identity in user.events or self.graph.has_event(event):
+        type_mask = get_type_mask(event["event_type"], self.manifest.event_weights)
+        if identity in user.events or self.graph.may_have_event(event, type_mask, time_ms):
             return False
         history = self.graph.read_history(event["user_id"])
         stored = next((entry for entry in history if entry.item_id == item_id), Engagement("", 0, 0))
@@ -272,7 +279,8 @@ class ReferenceEngine:
         live = [
             entry._replace(is_tied=row > 0 and entry.time_ms == live[row - 1].time_ms) for row, entry in enumerate(live)
         ]
-        stored = [entry._replace(strength=0) if entry.item_id in engagements else entry for entry in history]
+        detailed = [entry for entry in history if entry.time_ms >= 0]
+        stored = [entry._replace(strength=0) if entry.item_id in engagements else entry for entry in detailed]
         return sorted(live + stored, key=lambda entry: -entry.time_ms)
 
     def _weigh_by_age(self, entry, now_ms):

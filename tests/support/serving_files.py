@@ -14,7 +14,7 @@ from coengage.core.ids import get_slots, hash_rows
 from coengage.core.manifest import Manifest
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
-from coengage.graph.aggregation import EventFingerprints, Histories, compute_fingerprints
+from coengage.graph.aggregation import Histories
 from coengage.index import encoders
 from coengage.index.formats import CODE_COUNT, ITEM_IDS, NO_INDEX
 from coengage.index.lists import encode_lists
@@ -111,26 +111,22 @@ def _convert_lists(lists, keys, indexes):
 def _convert_histories(rows, item_indexes, event_weights):
     """Each entry is one click."""
     entries = [entry for row in rows for entry in sorted(row, key=lambda entry: -entry[2])]
-    histories = Histories(
+    return Histories(
         compute_offsets([len(row) for row in rows]),
         np.array([item_indexes[item] for item, _, _ in entries], np.uint32),
         np.array([weight for _, weight, _ in entries], np.float32),
         np.array([timestamp for _, _, timestamp in entries], np.int64),
         np.full(len(entries), get_type_mask("click", event_weights), np.uint8),
     )
-    item_hashes = hash_rows(encode_ids([item for item, _, _ in entries]), 0)
-    fingerprints = compute_fingerprints(item_hashes, ["click"], np.zeros(len(entries), int), histories.timestamps)
-    return histories, EventFingerprints(histories.offsets, fingerprints)
 
 
-def _encode_users(graph, first_index, users, user_indexes, item_indexes):
-    rows = [graph.histories[user] for user in users]
-    histories, fingerprints = _convert_histories(rows, item_indexes, graph.event_weights)
+def _encode_users(graph, first_index, users, user_indexes, item_indexes, seed_rank_limit):
+    histories = _convert_histories([graph.histories[user] for user in users], item_indexes, graph.event_weights)
     codes = [(graph.user_codes.get(user, [0]) + [NO_INDEX] * CODE_COUNT)[:CODE_COUNT] for user in users]
     code_array = np.array(codes, np.uint32).reshape(-1, CODE_COUNT)
     neighbors = _convert_lists(graph.user_lists, users, user_indexes)
     lists = encoders.encode_user_lists(
-        first_index, histories, neighbors, max(user_indexes.values(), default=-1) + 1, 1.0, fingerprints
+        first_index, histories, neighbors, max(user_indexes.values(), default=-1) + 1, 1.0, seed_rank_limit
     )
     return encoders.encode_user_ids(first_index, encode_ids(users), code_array) | lists
 
@@ -162,6 +158,7 @@ def write_graph(
     boundary_slots = [slots.start for slots in shard_slots] + [256]
 
     item_count = first_index + len(items)
+    seed_rank_limit = RankingConfig.model_validate(manifest_fields.get("ranking", {})).seed_rank_limit
     degrees = Counter(item for history in graph.histories.values() for item, _, _ in history)
 
     def write(name, arrays):
@@ -200,7 +197,7 @@ def write_graph(
             counts = np.array([degrees[item] for item in part_items], np.uint32)
             ids = encoders.encode_item_ids(first_item, encode_ids(part_items), codes, counts)
             lists = _convert_lists(graph.item_lists, part_items, item_indexes)
-            user_arrays = _encode_users(graph, first_user, part_users, user_indexes, item_indexes)
+            user_arrays = _encode_users(graph, first_user, part_users, user_indexes, item_indexes, seed_rank_limit)
             (common_files if replicate_ids else files).append(write(f"item-ids-{start}-{stop}", ids))
             list_file = write(f"item-lists-{start}-{stop}", encoders.encode_item_lists(first_item, lists, item_count))
             (common_files if replicate_lists else files).append(list_file)

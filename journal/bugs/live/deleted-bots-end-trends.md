@@ -13,3 +13,5 @@ level. Level 0 would leave them out of the checksum.
 **Cost.** None in size. Graphs of earlier releases have no marks, so they keep the bug until the next build.
 
 **Test.** tests/api/test_deleted_bots.py.
+
+**Since format version 7.** A deletion subtracts nothing from the version's counts, so this fix and its tests are gone. See [Short history rows](../../decisions/memory/short-history-rows.md).

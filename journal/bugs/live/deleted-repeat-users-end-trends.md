@@ -25,3 +25,5 @@ A build of 2M events spends 0.12 CPU-s more in these steps, of 22.
 **Test.** tests/api/test_deleted_repeat_users.py. The reference of tests/build/test_item_counts.py now rounds each pair, with the same tolerance.
 On a real cluster of two shards, the item now stays first, within 0.4% of its score after a rebuild. After an upgrade from 0.5.0, one ordinary
 deletion set no flag. That of the 10 users set it, until the requested build restored the item.
+
+**Since format version 7.** A deletion subtracts nothing from the version's counts, so this fix and its tests are gone. See [Short history rows](../../decisions/memory/short-history-rows.md).

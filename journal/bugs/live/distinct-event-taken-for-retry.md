@@ -21,3 +21,6 @@ A distinct event is still ignored with a probability of the user's event count o
 
 **Test.** `test_only_a_copy_of_a_stored_event_is_a_retry` and `test_late_event_counts_on_a_graph_of_release_0_5_0` in
 tests/api/test_event_identity.py. Both failed before. Release 0.5.0's code wrote tests/retrieval/serving_files_v4.
+
+**Since format version 7.** Only future timestamps have fingerprints, and a late event of a stored type adds no strength until the next build.
+See [Short history rows](../../decisions/memory/short-history-rows.md).

@@ -17,3 +17,5 @@ Deleting the users of 1M events takes 0.4 CPU-s, as before.
 
 **Test.** tests/api/test_inexact_counts.py. It replaces a test that required no flag after 100 buyers were deleted. That test kept today's rounded counts.
 With the counts of 0.5.0, the deletion left a score that was 64% too high.
+
+**Since format version 7.** A deletion subtracts nothing from the version's counts, so this fix and its tests are gone. See [Short history rows](../../decisions/memory/short-history-rows.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None beyond those.
 
-**Test.** `test_only_a_copy_of_a_stored_event_is_a_retry` in tests/api/test_event_identity.py repeats an event with a future timestamp.
+**Test.** `test_copy_of_a_stored_event_is_a_retry` in tests/api/test_event_identity.py repeats an event with a future timestamp.

@@ -1,5 +1,7 @@
 # Removing a deleted user from the live state
 
+Since [short history rows](../memory/short-history-rows.md), a deletion subtracts only live events from the counters.
+
 ## Problem
 
 A deletion was undone in structures that were built for other purposes. The trending counter, which is sampled, shared between items and

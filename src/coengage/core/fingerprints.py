@@ -13,6 +13,6 @@ def compute_fingerprints(
     types: NDArray[np.integer],
     timestamps: NDArray[np.int64],
 ) -> NDArray[np.uint32]:
-    """Return 32 bits per event, which are distinct for one item and type within 49 days. Serving files store them."""
+    """Return 32 bits per event, which are distinct for one item and type within 49 days. Serving files store some."""
     type_hashes = np.array([zlib.crc32(name.encode()) for name in type_names], np.uint32)
     return item_hashes.astype(np.uint32) + type_hashes[types] + timestamps.astype(np.uint32)

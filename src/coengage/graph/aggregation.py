@@ -61,7 +61,7 @@ class EventGains(NamedTuple):
 
 
 class EventFingerprints(NamedTuple):
-    """Each user's engagements, by which a server recognizes a retry."""
+    """Each user's engagements whose timestamp is later than their pair's time, so that a retry would seem new."""
 
     offsets: NDArray[np.int64]
     values: NDArray[np.uint32]
@@ -138,6 +138,16 @@ def compute_median_values(partition_counts: Iterable[ValueCounts]) -> dict[str, 
     return {name: compute_median_value(code_counts) for name, code_counts in totals.items()}
 
 
+def _compute_future_fingerprints(
+    events: EventSet, pair_times: NDArray[np.int64], event_offsets: NDArray[np.int64]
+) -> EventFingerprints:
+    timestamps = events.entries.times + events.entries.skews
+    rows = np.flatnonzero(timestamps // 1000 > pair_times // 1000)
+    item_hashes, types = events.items.hashes[events.entries.items[rows]], events.entries.types[rows]
+    values = compute_fingerprints(item_hashes, events.types.decode_ids(), types, timestamps[rows])
+    return EventFingerprints(rows.searchsorted(event_offsets), values)
+
+
 def fold_pairs(
     events: EventSet, event_weights: Mapping[str, float], median_values: Mapping[str, float | None]
 ) -> Aggregate:
@@ -153,9 +163,8 @@ def fold_pairs(
 
     is_engagement = mark_listed_types(events, list_engagement_types(event_weights))
     events, pair_hashes = remove_unused_ids(events.select_entries(is_engagement)), pair_hashes[is_engagement]
-    (users, items, types, times), names = events.entries[:4], events.types.decode_ids()
-    fingerprints = compute_fingerprints(events.items.hashes[items], names, types, timestamps[is_engagement])
     del timestamps
+    (users, items, types, times), names = events.entries[:4], events.types.decode_ids()
     type_weights = np.array([event_weights[name] for name in names], np.float64)
     type_masks = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
     weights, weight_unit = type_weights[types], float(get_weight_unit(event_weights))
@@ -182,9 +191,8 @@ def fold_pairs(
     entry_indexes = np.empty(pair_count, np.uint32)
     entry_indexes[order] = np.arange(pair_count, dtype=np.uint32)
     gains = EventGains(entry_indexes[event_pairs], times, np.log1p(ratios * (influence > 0)[users]))
-    return Aggregate(
-        events.users, events.items, histories, *counts, gains, EventFingerprints(event_offsets, fingerprints)
-    )
+    fingerprints = _compute_future_fingerprints(events, histories.timestamps[gains.pairs], event_offsets)
+    return Aggregate(events.users, events.items, histories, *counts, gains, fingerprints)
 
 
 def aggregate_events(events: pa.Table, event_weights: Mapping[str, float]) -> Aggregate:

@@ -37,7 +37,7 @@ def sum_trend_counts(items: Integers, terms: TrendCounts) -> TrendCounts:
 
 
 @compile_kernel()
-def sum_pair_counts(events: EventGains, pair_times: NDArray[np.int64]) -> NDArray[np.float32]:
+def _sum_pair_counts(events: EventGains, pair_times: NDArray[np.int64]) -> NDArray[np.float32]:
     """Return the gains by pair and half-life, decayed to the pair's newest event."""
     counts = np.zeros((len(pair_times), len(TREND_HALF_LIVES_MS)), np.float32)
     for row, pair in enumerate(events.pairs):
@@ -47,10 +47,9 @@ def sum_pair_counts(events: EventGains, pair_times: NDArray[np.int64]) -> NDArra
     return counts
 
 
-def count_trends(
-    events: EventGains, histories: Histories, pair_counts: NDArray[np.float32], last_time: int
-) -> TrendCounts:
-    """Return the items' sums of `pair_counts` at `last_time`, which no engagement may follow."""
+def count_trends(events: EventGains, histories: Histories, last_time: int) -> TrendCounts:
+    """Return the items' counts at `last_time`, which no engagement may follow."""
+    pair_counts = _sum_pair_counts(events, histories.timestamps)
     first_times = np.full(len(pair_counts), NO_TIME)
     np.minimum.at(first_times, events.pairs, np.where((events.times > 0) & (events.gains > 0), events.times, NO_TIME))
     terms = compute_trend_decay(np.maximum(last_time - histories.timestamps, 0))

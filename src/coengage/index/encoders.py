@@ -20,7 +20,7 @@ from coengage.index.formats import (
     ROW_PADDING,
     ItemCounts,
 )
-from coengage.index.histories import CountLevels, create_history_entries, encode_histories, mark_bots
+from coengage.index.histories import create_history_entries, encode_histories
 from coengage.index.lists import choose_index_bits, encode_lists
 from coengage.jit.arrays import as_int64
 from coengage.jit.intrinsics import compile_entry
@@ -69,17 +69,15 @@ def encode_user_lists(
     user_neighbors: NeighborLists,
     user_count: int,
     weight_unit: float,
+    seed_rank_limit: int,
     fingerprints: EventFingerprints | None = None,
-    count_levels: CountLevels | None = None,
 ) -> Arrays:
     offsets, items, weights, times_ms, type_masks, *_ = histories
     entries = create_history_entries(offsets, items, np.log1p(weights / weight_unit), times_ms, type_masks)
-    encoded_histories = encode_histories(entries, fingerprints, count_levels)
-    mark_bots(encoded_histories, np.searchsorted(offsets, np.flatnonzero(histories.strengths == 0), "right") - 1)
     return _name_tables(
         first_index,
         len(histories.offsets) - 1,
-        histories=encoded_histories,
+        histories=encode_histories(entries, seed_rank_limit, fingerprints),
         user_lists=encode_lists(user_neighbors, user_count),
     )
 

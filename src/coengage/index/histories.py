@@ -1,56 +1,49 @@
-"""The rows of user histories: a HistoryHeader, the uint32 items from the newest, a uint32 detail each, and an appendix.
+"""The rows of user histories. See journal/decisions/memory/short-history-rows.md.
 
-From its low bit, a detail has the strength's level (8 bits), a bit per event type (8), TIE_FLAG, and the seconds before
-`newest_time` as a float with 10 bits of mantissa and 5 of exponent.
+A row is a HistoryHeader and three lists of uint32 words:
 
-No request reads the appendix. Its uint32 words are the number of items beyond HISTORY_LIMIT, the item and the detail of
-each, and then the fingerprints of all the user's engagements. Rows from before format version 5 have none.
-
-From format version 6, the first word also has _COUNTS_FLAG, and a list precedes the fingerprints: its length, then the
-position and the CountLevels of each entry whose detail has another level, such as an item with several events.
+1. A detail for each of the newest items, up to the last one that can be a seed. From its low bit, a detail has the
+   strength's level (8 bits), a bit per event type (8), TIE_FLAG, and the seconds before `newest_time` as a float with
+   10 bits of mantissa and 5 of exponent.
+2. All items of the user, from the newest.
+3. Up to the row's end, the fingerprints of the events whose timestamp is later than their item's time.
 """
 
-from typing import NamedTuple
+import math
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from coengage.core.array_file import Arrays
 from coengage.core.rows import compute_offsets
 from coengage.graph.aggregation import EventFingerprints
 from coengage.graph.influence import MIN_EARNED_FACTOR
 from coengage.index.formats import ROW_PADDING
-from coengage.index.strengths import quantize_strength, quantize_strengths
-from coengage.jit.arrays import as_uint32, define_view
+from coengage.index.strengths import LEVELS_PER_OCTAVE, STRENGTHS, UNIT_LEVEL, quantize_strength
+from coengage.jit.arrays import as_uint32, copy_elements, define_view
 from coengage.jit.intrinsics import compile_entry, compile_inline
-from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_field_offset, get_size
+from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_size
 from coengage.jit.vectors import find_last_lane
 
-HISTORY_LIMIT = 10_000
-BOT_MARKER = 0xFFFF
+HISTORY_LIMIT = 10_000  # Requests read this many of the newest items. Only deletions and retries need the others.
 MAX_TIME_MS = 1000 * 0xFFFFFFFF
 LEVEL_MASK = 0xFF
 TYPES_SHIFT = 8
 TIE_FLAG = 1 << 16  # The previous, newer entry has the same time in milliseconds.
+RANK_ROUNDING = 0.4871  # Far from simple fractions, so that a rounding error never changes a rank.
+MIN_DETAIL_COUNT = 3  # The newest items are seeds of the item queues, whatever their rank.
 _AGE_SHIFT = 17
 _MANTISSA_BITS = 10
-_COUNTS_FLAG = 1 << 31
-EQUAL_LEVELS = 0x01010101  # Times a level: the CountLevels value that has it for each half-life.
-
-
-class CountLevels(NamedTuple):
-    """What each history entry adds to its item's trending counts, at the entry's time."""
-
-    offsets: NDArray[np.int64]
-    values: NDArray[np.uint32]  # From the low byte, a level per half-life. 0 for a bot.
+_CLICK_LEVEL = round(UNIT_LEVEL + LEVELS_PER_OCTAVE * math.log2(math.log1p(1)))
+_TYPES_MASK = 0xFF << TYPES_SHIFT
 
 
 class HistoryHeader(Struct):
     newest_time: UInt32  # Unix seconds.
-    length: UInt16
-    max_level: UInt16
-    bot_marker: UInt16  # BOT_MARKER if the item counts omit the user. Format version 4 has a smaller number here.
-    total_length: UInt16  # In format version 4, it includes further entries, for types with a weight of 0 or less.
+    item_count: UInt32
+    detail_count: UInt16  # At least 1, unless `item_count` is 0.
+    max_level: UInt8  # Of the details.
+    is_truncated: bool  # An earlier release may have omitted older items.
 
 
 class HistoryEntries(Struct):
@@ -64,95 +57,87 @@ class HistoryEntries(Struct):
 
 
 HISTORY_HEADER_SIZE = get_size(HistoryHeader)
-HISTORY_ENTRY_SIZE = 8
+WORD_SIZE = get_size(UInt32)
 view_history_header = define_view(HistoryHeader)
 
 
 @compile_inline
-def get_history_items(history: Bytes) -> Array[UInt32]:
-    """The array extends beyond the history's length, so that a vector can be loaded from any item."""
+def _get_words(history: Bytes) -> Array[UInt32]:
     return as_uint32(history[HISTORY_HEADER_SIZE:])
 
 
 @compile_inline
 def get_detail(history: Bytes, position: int) -> int:
-    return get_history_items(history)[view_history_header(history, 0).total_length + position]
+    return _get_words(history)[position]
 
 
 @compile_inline
-def _get_age_shift(detail: int) -> int:
-    return max((detail >> (_AGE_SHIFT + _MANTISSA_BITS)) - 1, 0)
+def get_history_items(history: Bytes) -> Array[UInt32]:
+    """The array extends beyond `item_count`, so that a vector can be loaded from any item."""
+    return _get_words(history)[view_history_header(history, 0).detail_count :]
+
+
+@compile_inline
+def get_seen_items(history: Bytes) -> Array[UInt32]:
+    return get_history_items(history)[: min(view_history_header(history, 0).item_count, HISTORY_LIMIT)]
+
+
+@compile_inline
+def get_fingerprints(history: Bytes) -> Array[UInt32]:
+    """The array ends where `history` does."""
+    return get_history_items(history)[view_history_header(history, 0).item_count :]
+
+
+@compile_inline
+def estimate_detail(history: Bytes, position: int) -> int:
+    """Return an item's detail, or else one with the level of a click, all types, and the latest possible time."""
+    last_position = view_history_header(history, 0).detail_count - 1
+    if position <= last_position:
+        return get_detail(history, position)
+    return get_detail(history, last_position) & ~LEVEL_MASK | _TYPES_MASK | _CLICK_LEVEL
 
 
 @compile_inline
 def get_entry_time(history: Bytes, detail: int) -> int:
     """Return Unix seconds that are late by at most a thousandth of the time before the newest entry."""
-    code, shift = detail >> _AGE_SHIFT, _get_age_shift(detail)
+    code = detail >> _AGE_SHIFT
+    shift = max((code >> _MANTISSA_BITS) - 1, 0)
     return view_history_header(history, 0).newest_time - ((code - (shift << _MANTISSA_BITS)) << shift)
-
-
-@compile_inline
-def has_entry_time(history: Bytes, detail: int, time: int) -> bool:
-    """Return whether Unix second `time` is rounded to the time in `detail`."""
-    return 0 <= get_entry_time(history, detail) - time < 1 << _get_age_shift(detail)
 
 
 @compile_inline
 def get_earned_factor(history: Bytes, established_degree: int) -> float:
     """Return the square root of the weight that the user has earned by this history."""
-    return min(max(max(view_history_header(history, 0).length, 1) / established_degree, MIN_EARNED_FACTOR), 1.0)
+    return min(max(max(view_history_header(history, 0).item_count, 1) / established_degree, MIN_EARNED_FACTOR), 1.0)
 
 
 @compile_inline
-def get_appendix(history: Bytes, row_size: int) -> Array[UInt32]:
-    start = HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * view_history_header(history, 0).total_length
-    return as_uint32(history[start:row_size])
-
-
-@compile_inline
-def _get_older_end(appendix: Array[UInt32]) -> int:
-    return 1 + 2 * (appendix[0] & (_COUNTS_FLAG - 1)) if len(appendix) else 0
-
-
-@compile_inline
-def has_count_levels(appendix: Array[UInt32]) -> bool:
-    return len(appendix) != 0 and appendix[0] & _COUNTS_FLAG != 0
-
-
-@compile_inline
-def _get_fingerprint_start(appendix: Array[UInt32]) -> int:
-    start = _get_older_end(appendix)
-    return start + 1 + 2 * appendix[start] if has_count_levels(appendix) else start
-
-
-@compile_inline
-def has_valid_lengths(appendix: Array[UInt32]) -> bool:
-    length = len(appendix)
-    return (
-        _get_older_end(appendix) + has_count_levels(appendix) <= length and _get_fingerprint_start(appendix) <= length
-    )
-
-
-@compile_inline
-def get_older_entries(appendix: Array[UInt32]) -> Array[UInt32]:
-    """Return the item and the detail of each entry beyond HISTORY_LIMIT."""
-    return appendix[1 : _get_older_end(appendix)] if len(appendix) else appendix
-
-
-@compile_inline
-def get_count_entries(appendix: Array[UInt32]) -> Array[UInt32]:
-    """Return the ascending position and the CountLevels value of each listed entry."""
-    return appendix[_get_older_end(appendix) + has_count_levels(appendix) : _get_fingerprint_start(appendix)]
-
-
-@compile_inline
-def get_fingerprints(appendix: Array[UInt32]) -> Array[UInt32]:
-    return appendix[_get_fingerprint_start(appendix) :]
+def compute_seed_rank(newer_strength: float, level: int) -> float:
+    """An item is a seed if this is below `ranking.seed_rank_limit`."""
+    return newer_strength / STRENGTHS[level] + RANK_ROUNDING
 
 
 @compile_inline
 def _get_time(entries: HistoryEntries, entry: int) -> int:
     return min(max(entries.times_ms[entry], 0), MAX_TIME_MS) // 1000
+
+
+@compile_inline
+def _is_tied(entries: HistoryEntries, start: int, entry: int) -> bool:
+    return entry > start and entries.times_ms[entry] == entries.times_ms[entry - 1]
+
+
+@compile_entry
+def _count_details(entries: HistoryEntries, seed_rank_limit: int, counts: Array[int]) -> None:
+    """Live events only raise an entry's rank, so an entry that is no seed without them never becomes one."""
+    for row in range(len(counts)):
+        start, newer_strength, total_strength = entries.offsets[row], 0.0, 0.0
+        for position in range(min(entries.offsets[row + 1] - start, HISTORY_LIMIT)):
+            level = quantize_strength(entries.strengths[start + position])
+            newer_strength = newer_strength if _is_tied(entries, start, start + position) else total_strength
+            total_strength += STRENGTHS[level]
+            if position < MIN_DETAIL_COUNT or compute_seed_rank(newer_strength, level) < seed_rank_limit:
+                counts[row] = position + 1
 
 
 @compile_inline
@@ -164,31 +149,22 @@ def _encode_detail(entries: HistoryEntries, entry: int, level: int, newest_time:
 
 @compile_entry
 def _pack_histories(
-    data: Bytes, row_offsets: Array[int], entries: HistoryEntries, words: Array[UInt32], flag: int
+    data: Bytes, offsets: Array[int], entries: HistoryEntries, detail_counts: Array[int], fingerprints: Array[UInt32]
 ) -> None:
-    """`words` has what follows the older entries in each appendix."""
-    for row in range(len(entries.offsets) - 1):
-        history, start, end = data[row_offsets[row] :], entries.offsets[row], entries.offsets[row + 1]
-        header, items = view_history_header(history, 0), get_history_items(history)
-        header.length = header.total_length = length = min(end - start, HISTORY_LIMIT)
-        header.newest_time = _get_time(entries, start) if length else 0
-        appendix = get_appendix(history, row_offsets[row + 1] - row_offsets[row])
-        if len(appendix):
-            appendix[0] = (end - start - length) | flag
-        older_entries, target = get_older_entries(appendix), appendix[_get_older_end(appendix) :]
-        for position in range(length + len(older_entries) // 2):
-            entry, level = start + position, quantize_strength(entries.strengths[start + position])
-            is_tied = position > 0 and entries.times_ms[entry] == entries.times_ms[entry - 1]
-            detail = _encode_detail(entries, entry, level, header.newest_time) | TIE_FLAG * is_tied
-            if position < length:
-                items[position], items[length + position] = entries.items[entry], detail
-                header.max_level = max(header.max_level, level)
-            else:
-                older_entries[0], older_entries[1] = entries.items[entry], detail
-                older_entries = older_entries[2:]
-        for index in range(len(target)):
-            target[index] = words[index]
-        words = words[len(target) :]
+    for row in range(len(detail_counts)):
+        history, start = data[offsets[row] : offsets[row + 1]], entries.offsets[row]
+        header = view_history_header(history, 0)
+        header.item_count, header.detail_count = entries.offsets[row + 1] - start, detail_counts[row]
+        header.newest_time = _get_time(entries, start) if header.item_count else 0
+        for entry in range(start, start + header.detail_count):
+            level = quantize_strength(entries.strengths[entry])
+            detail = _encode_detail(entries, entry, level, header.newest_time)
+            _get_words(history)[entry - start] = detail | TIE_FLAG * _is_tied(entries, start, entry)
+            header.max_level = max(header.max_level, level)
+        copy_elements(get_history_items(history), entries.items[start:], header.item_count)
+        target = get_fingerprints(history)
+        copy_elements(target, fingerprints, len(target))
+        fingerprints = fingerprints[len(target) :]
 
 
 def create_history_entries(*columns: ArrayLike) -> HistoryEntries:
@@ -196,40 +172,17 @@ def create_history_entries(*columns: ArrayLike) -> HistoryEntries:
     return HistoryEntries(**{name: Array.convert(field.__args__[0], column) for (name, field), column in fields})
 
 
-def _prepend_count_entries(
-    entries: HistoryEntries, levels: CountLevels, fingerprints: EventFingerprints
-) -> tuple[NDArray[np.int64], NDArray[np.uint32]]:
-    """Return the offsets and the words of each row's list of `levels`, followed by its `fingerprints`."""
-    detail_levels = quantize_strengths(entries.strengths.values) * np.uint32(EQUAL_LEVELS)
-    listed = np.flatnonzero((levels.values != detail_levels) & (levels.values != 0))
-    list_offsets = listed.searchsorted(levels.offsets)
-    lengths = np.diff(list_offsets)
-    positions = (listed - levels.offsets[:-1].repeat(lengths)).astype(np.uint32)
-    lists = np.insert(np.stack([positions, levels.values[listed]], axis=1).ravel(), 2 * list_offsets[:-1], lengths)
-    word_counts = np.stack([1 + 2 * lengths, np.diff(fingerprints.offsets)], axis=1)
-    is_list = np.tile([True, False], len(lengths)).repeat(word_counts.ravel())
-    words = np.empty(len(is_list), np.uint32)
-    words[is_list], words[~is_list] = lists, fingerprints.values
-    return compute_offsets(word_counts.sum(axis=1)), words
-
-
 def encode_histories(
-    entries: HistoryEntries, fingerprints: EventFingerprints | None = None, count_levels: CountLevels | None = None
+    entries: HistoryEntries, seed_rank_limit: int, fingerprints: EventFingerprints | None = None
 ) -> Arrays:
-    """Without `fingerprints`, the rows have no appendix."""
-    lengths, words = np.diff(entries.offsets.values), np.empty(0, np.uint32)
-    if fingerprints:
-        offsets, words = _prepend_count_entries(entries, count_levels, fingerprints) if count_levels else fingerprints
-        sizes = HISTORY_ENTRY_SIZE * lengths + get_size(UInt32) * (1 + np.diff(offsets))
-    else:
-        sizes = HISTORY_ENTRY_SIZE * lengths.clip(max=HISTORY_LIMIT)
-    row_offsets = compute_offsets(HISTORY_HEADER_SIZE + sizes)
-    data = np.zeros(row_offsets[-1] + ROW_PADDING, np.uint8)
-    flag = _COUNTS_FLAG if count_levels else 0
-    _pack_histories(Array(UInt8, data), Array(int, row_offsets), entries, Array.convert(UInt32, words), flag)
-    return {"offsets": row_offsets, "data": data}
-
-
-def mark_bots(histories: Arrays, rows: NDArray[np.int64]) -> None:
-    positions = histories["offsets"][rows] + get_field_offset(HistoryHeader, "bot_marker")
-    histories["data"].view(np.uint16)[positions // get_size(UInt16)] = BOT_MARKER
+    item_counts = np.diff(entries.offsets.values)
+    detail_counts = np.zeros_like(item_counts)
+    _count_details(entries, seed_rank_limit, Array(int, detail_counts))
+    fingerprint_offsets, values = fingerprints or (np.zeros_like(entries.offsets.values), ())
+    word_counts = detail_counts + item_counts + np.diff(fingerprint_offsets)
+    offsets = compute_offsets(HISTORY_HEADER_SIZE + WORD_SIZE * word_counts)
+    data = np.zeros(offsets[-1] + ROW_PADDING, np.uint8)
+    _pack_histories(
+        Array(UInt8, data), Array(int, offsets), entries, Array(int, detail_counts), Array.convert(UInt32, values)
+    )
+    return {"offsets": offsets, "data": data}

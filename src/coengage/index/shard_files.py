@@ -18,7 +18,6 @@ from coengage.index.formats import (
     USER_LISTS,
     ItemCounts,
 )
-from coengage.index.histories import HISTORY_LIMIT
 from coengage.jit.memory import CACHE_LINE_SIZE, map_aligned_file
 from coengage.migrations.serving_files import convert_file, count_history_items
 
@@ -44,7 +43,6 @@ class ShardFiles:
             convert_file(file.name, arrays, self.common)
         self.cluster_count, self.branch_count = map(int, self.common["cluster_shape"])
         self.item_count = int(self.common["item_boundaries"][-1])
-        self.history_limit = int(self.common.get("history_limit", [HISTORY_LIMIT])[0])
         # Format version 2 has no degrees, so each shard counts its own users.
         self.history_counts = (
             count_history_items(self.files, self.item_count) if "history_limit" in self.common else None

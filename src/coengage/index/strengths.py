@@ -3,9 +3,7 @@
 import math
 
 import numpy as np
-from numpy.typing import NDArray
 
-from coengage.jit.compile import compile_kernel
 from coengage.jit.intrinsics import compile_inline
 
 LEVELS_PER_OCTAVE = 12
@@ -17,12 +15,3 @@ STRENGTHS = np.exp2((np.arange(256) - UNIT_LEVEL) / LEVELS_PER_OCTAVE) * (np.ara
 @compile_inline
 def quantize_strength(strength: float) -> int:
     return int(min(max(math.log2(strength) * LEVELS_PER_OCTAVE + UNIT_LEVEL + 0.5, 1.0), 255.0))
-
-
-@compile_kernel()
-def quantize_strengths(strengths: NDArray[np.float32]) -> NDArray[np.uint8]:
-    levels = np.zeros(strengths.shape, np.uint8)
-    for index, strength in np.ndenumerate(strengths):
-        if strength > 0:
-            levels[index] = quantize_strength(float(strength))
-    return levels

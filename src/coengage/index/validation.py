@@ -25,13 +25,10 @@ from coengage.index.formats import (
     USER_LISTS,
 )
 from coengage.index.histories import (
-    HISTORY_ENTRY_SIZE,
     HISTORY_HEADER_SIZE,
     HISTORY_LIMIT,
-    get_appendix,
+    WORD_SIZE,
     get_history_items,
-    get_older_entries,
-    has_valid_lengths,
     view_history_header,
 )
 from coengage.index.lists import MAX_LIST_LENGTH, NARROW_INDEX_BITS, WIDE_INDEX_BITS, get_entry_offset, view_list_header
@@ -132,20 +129,17 @@ def _find_invalid_list(offsets: Array[int], data: Bytes, index_limit: int, index
 @compile_entry
 def _find_invalid_history(offsets: Array[int], data: Bytes, index_limit: int) -> int:
     for row in range(len(offsets) - 1):
-        header, items = view_history_header(data, offsets[row]), get_history_items(data[offsets[row] :])
-        length, size = header.total_length, offsets[row + 1] - offsets[row]
-        if header.length > min(length, HISTORY_LIMIT) or HISTORY_HEADER_SIZE + HISTORY_ENTRY_SIZE * length > size:
+        history = data[offsets[row] : offsets[row + 1]]
+        header = view_history_header(data, offsets[row])
+        if HISTORY_HEADER_SIZE + WORD_SIZE * (header.detail_count + header.item_count) > len(history):
             return row
-        appendix = get_appendix(data[offsets[row] :], size)
-        if not has_valid_lengths(appendix):
+        if not min(header.item_count, 1) <= header.detail_count <= min(header.item_count, HISTORY_LIMIT):
             return row
-        for position in range(length):
-            if items[position] >= index_limit:
-                return row
-        older_entries = get_older_entries(appendix)
-        for position in range(0, len(older_entries), 2):
-            if older_entries[position] >= index_limit:
-                return row
+        items, max_index = get_history_items(history), -1
+        for position in range(header.item_count):
+            max_index = max(max_index, items[position])
+        if max_index >= index_limit:
+            return row
     return -1
 
 

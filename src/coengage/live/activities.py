@@ -2,7 +2,6 @@
 
 from coengage.index.encoded_ids import get_encoded_size, measure_ids
 from coengage.index.formats import NO_INDEX
-from coengage.index.histories import EQUAL_LEVELS
 from coengage.index.strengths import LEVELS_PER_OCTAVE
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32
@@ -49,12 +48,11 @@ from coengage.live.state import LiveState
 # The flags of an activity.
 FIRST_OF_PAIR = 1  # The user's first engagement with the item.
 REMOVAL = 2  # Reverts an engagement of a deleted user.
-IN_VERSION = 4  # The removed engagement precedes the log cut.
+IN_VERSION = 4  # The removed engagement precedes the log cut. The version's counts keep it.
 SAMPLED = 8  # Stands for SAMPLING_STEP engagements.
 ONLY_OF_SHARD = 16  # The shard has no other counted live engagement with the item.
 TRUNCATED = 32  # A removal from truncated histories: the user's own without a key, or else those behind the degree.
 INFERRED_CLUSTER = 64  # The engagement has set the user's cluster, or the removal is from such a cluster.
-ESTIMATED = 128  # The history has no CountLevels. `acknowledged_at` is the level of a bound on the error.
 KEYS_PER_ACTIVITY = 3  # The item's key, then those of the user's two previous items or NO_INDEX.
 # In the pool, an item that the version knows weighs a sixteenth, because the other sources already cover it.
 KNOWN_LEVEL_DIVISOR = 4
@@ -69,7 +67,7 @@ class Activity(Struct):
 
     owner: UInt32
     cluster: UInt32  # With IN_VERSION, the item's number of users in the version instead.
-    acknowledged_at: UInt32  # Unix seconds. With IN_VERSION, the pair's CountLevels value instead.
+    acknowledged_at: UInt32  # Unix seconds.
     event_time: UInt32
     flags: UInt8
     stripe: UInt8
@@ -111,15 +109,11 @@ def _apply_removal(live: LiveState, references: ItemReferences, activity: Activi
     if key == NO_INDEX:
         return
     remove_from_queue(live.item_queues, get_queue_id(live.items, key), activity.owner, references.removal_owners)
-    user_count, dither = activity.flags & FIRST_OF_PAIR, _get_dither(live, activity, key)
-    time = time if is_live else activity.event_time
-    is_estimated = activity.flags & ESTIMATED != 0
-    levels = EQUAL_LEVELS * activity.count_level if is_live or is_estimated else activity.acknowledged_at
-    level = activity.count_level if is_live else activity.acknowledged_at if is_estimated else 0
     errors, key_count = references.count_errors, live.items.known_count + live.items.totals.new_count
-    if not (is_live and precedes_takeover(live.counters, key, key_count, time)):
-        record_errors(errors, live.counters, key, time, level, is_live, dither)
-        remove_engagement(live.counters, key, time, levels, user_count, is_live, dither)
+    if is_live and not precedes_takeover(live.counters, key, key_count, time):
+        level, dither = activity.count_level, _get_dither(live, activity, key)
+        record_errors(errors, live.counters, key, time, level, dither)
+        remove_engagement(live.counters, key, time, level, activity.flags & FIRST_OF_PAIR, dither)
     deleted_counts, shard_counts = references.deleted_counts, references.shard_counts
     if activity.flags & ONLY_OF_SHARD and shard_counts[key] != 0:
         shard_counts[key] -= 1
@@ -176,6 +170,7 @@ def _apply_engagement(
         references.shard_counts[key] += 1
         if live.status.has_deleted_users and is_bit_set(live.items.orphaned, key):
             set_blocking_bit(live.items, live.items.orphaned, key, False)
+            update_leader(live.counters, key)
 
 
 @compile_entry

@@ -44,7 +44,7 @@ def summarize_activities(
         activity, key = activities[row], keys[KEYS_PER_ACTIVITY * row]
         if activity.flags & INFERRED_CLUSTER:
             terms[row] += _hash_effect(activity, INFERRED_CLUSTER, activity.cluster)
-        if key == NO_INDEX or activity.count_level == 0:
+        if key == NO_INDEX or (activity.count_level == 0 and activity.flags & IN_VERSION == 0):
             continue
         terms[row] += _hash_effect(activity, activity.flags & (FIRST_OF_PAIR | IN_VERSION), get_queue_id(items, key))
         if activity.flags & IN_VERSION == 0:

@@ -1,4 +1,7 @@
-"""Bounds on the errors that removals leave in the counters. See journal/bugs/live/inexact-counts-without-flag.md."""
+"""Bounds on the errors that removals leave in the counters.
+
+See journal/bugs/live/bulk-deletion-rounding-errors.md.
+"""
 
 import math
 
@@ -6,15 +9,7 @@ from coengage.index.strengths import LEVELS_PER_OCTAVE, UNIT_LEVEL
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt16
-from coengage.live.counters import (
-    LOG_UNIT,
-    SCALE_COUNT,
-    Counters,
-    encode_count,
-    get_counter,
-    get_log_counts,
-    get_version_log_counts,
-)
+from coengage.live.counters import LOG_UNIT, SCALE_COUNT, Counters, encode_count, get_counter, get_log_counts
 from coengage.live.items import is_bit_set, set_bit
 
 # Shares of a count. Times are rounded to seconds, and the random errors of n sums grow with the square root of n.
@@ -25,16 +20,12 @@ _OFFSET_STEP = 49471  # 2**16 over the plastic ratio.
 
 
 class CountErrors(Struct):
-    """The arrays have a bound per half-life, which is stored like a count."""
-
-    version_errors: Array[Int32]  # By `ItemCounter.version_row`.
-    total_errors: Array[Int32]  # By counter: the rounding errors since it got its live part.
+    total_errors: Array[Int32]  # By counter and half-life, stored like a count: the errors of its live part.
     inexact_keys: Bytes  # A bitmap of the items with a bound above the tolerance.
 
 
 def create_count_errors(counters: Counters, key_count: int) -> CountErrors:
     return CountErrors(
-        version_errors=allocate_array(Int32, SCALE_COUNT * len(counters.version_parts)),
         total_errors=allocate_array(Int32, SCALE_COUNT * len(counters.items)),
         inexact_keys=allocate_array(UInt8, key_count // 8 + 4),
     )
@@ -63,10 +54,8 @@ def _add_errors(left: int, right: int, dither: int) -> int:
 
 
 @compile_helper
-def record_errors(
-    errors: CountErrors, counters: Counters, key: int, time: int, level: int, is_live: bool, dither: int
-) -> None:
-    """Call this before `remove_engagement`. `level` is a live subtrahend's. Otherwise it bounds the error, or is 0."""
+def record_errors(errors: CountErrors, counters: Counters, key: int, time: int, level: int, dither: int) -> None:
+    """Call this before `remove_engagement`."""
     counter, total_errors = get_counter(counters, key), _get_total_errors(errors, counters, key)
     if counter.key != key:
         return
@@ -74,14 +63,8 @@ def record_errors(
     for scale in range(SCALE_COUNT):
         error = get_log_counts(counters, key)[scale] + log_share
         addend = encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
-        if is_live:  # A live part can grow again, so the errors of its subtrahends add up.
-            total_errors[scale] = max(_add_errors(total_errors[scale], min(addend + log_share, error), dither), error)
-            continue
-        if error > _get_min_tolerance(counters, scale):  # Most items' pages stay unallocated.
-            total_errors[scale] = max(total_errors[scale], error)
-        index, count = SCALE_COUNT * counter.version_row + scale, get_version_log_counts(counters, counter)[scale]
-        error = max(errors.version_errors[index], count + log_share)
-        errors.version_errors[index] = _add_errors(error, min(addend, count), dither) if level != 0 else error
+        # A live part can grow again, so the errors of its subtrahends add up.
+        total_errors[scale] = max(_add_errors(total_errors[scale], min(addend + log_share, error), dither), error)
 
 
 @compile_helper
@@ -95,8 +78,6 @@ def update_inexact_key(errors: CountErrors, counters: Counters, key: int, has_li
         error = _get_total_errors(errors, counters, key)[scale]
         if error != 0 and not has_live_part:
             _get_total_errors(errors, counters, key)[scale] = error = 0
-        if counters.version_parts[counter.version_row].user_count != 0:
-            error = max(error, errors.version_errors[SCALE_COUNT * counter.version_row + scale])
         if error > get_log_counts(counters, key)[scale] + _LOG_TOLERANCE:
             is_inexact |= error > _get_min_tolerance(counters, scale)
     if is_inexact != was_inexact:

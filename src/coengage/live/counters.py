@@ -73,7 +73,7 @@ class Counters(Struct):
     items: Array[ItemCounter]  # A power of two, indexed by the low bits of the key.
     leaders: Array[int]  # By half-life and bucket, the 16 highest values of `log count << 32 | key`.
     floors: Array[Int32]  # By bucket and half-life, a lower bound on the leaders' log counts.
-    hidden: Bytes  # A bitmap by key. These items are no leaders.
+    blocked: Bytes  # A bitmap by key. These items are no leaders.
     # For the writer: what the version contributes to each counter. Row 0 is all zeros.
     version_parts: Array[ItemCounter]
     version_part_count: int
@@ -149,7 +149,7 @@ def _get_bucket(counters: Counters, scale: int, key: int) -> Array[int]:
 
 @compile_inline
 def _set_leader(counters: Counters, scale: int, key: int, log_count: int) -> None:
-    if is_bit_set(counters.hidden, key):
+    if is_bit_set(counters.blocked, key):
         return
     bucket = _get_bucket(counters, scale, key)
     keys, log_counts = load_halves(bucket, 0)
@@ -200,8 +200,8 @@ def count_engagement(
 
 @compile_helper
 def update_leader(counters: Counters, key: int) -> None:
-    """Call this after the item's counts have fallen, or it was hidden or unhidden. `refill_leaders` must follow."""
-    is_eligible = get_counter(counters, key).key == key and not is_bit_set(counters.hidden, key)
+    """Call this after the item's counts have fallen, or it was blocked or unblocked. `refill_leaders` must follow."""
+    is_eligible = get_counter(counters, key).key == key and not is_bit_set(counters.blocked, key)
     for scale in range(SCALE_COUNT):
         bucket, log_count = (
             _get_bucket(counters, scale, key),
@@ -236,7 +236,7 @@ def _subtract_count(log_count: int, subtrahend: int, dither: int) -> int:
 
 
 @compile_inline
-def get_version_log_counts(counters: Counters, counter: ItemCounter) -> Array[Int32]:
+def _get_version_log_counts(counters: Counters, counter: ItemCounter) -> Array[Int32]:
     return as_int32(counters.version_parts[counter.version_row :])[_FIRST_LOG_COUNT:]
 
 
@@ -248,27 +248,15 @@ def precedes_takeover(counters: Counters, key: int, key_count: int, time: int) -
 
 
 @compile_helper
-def remove_engagement(
-    counters: Counters, key: int, time: int, levels: int, user_count: int, is_live: bool, dither: int
-) -> None:
-    """Subtract a byte of `levels` per half-life from the live part of a counter, or from the version's, never both."""
+def remove_engagement(counters: Counters, key: int, time: int, level: int, user_count: int, dither: int) -> None:
+    """Subtract the strength of `level` from the live part of a counter, and never from the version's part."""
     counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
-    version_part, version_counts = (
-        counters.version_parts[counter.version_row],
-        get_version_log_counts(counters, counter),
-    )
-    if counter.key != key or not (is_live or version_part.user_count):
+    if counter.key != key:
         return
-    version_part.user_count -= not is_live
-    counter.user_count = max(counter.user_count - user_count, version_part.user_count, 1)
+    version_counts = _get_version_log_counts(counters, counter)
+    counter.user_count = max(counter.user_count - user_count, counters.version_parts[counter.version_row].user_count, 1)
     for scale in range(SCALE_COUNT):
-        level = (levels >> 8 * scale) & 0xFF
         subtrahend = encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
-        if not is_live and version_part.user_count == 0:
-            subtrahend, version_counts[scale] = version_counts[scale], 0
-        elif not is_live:
-            subtrahend = min(subtrahend, version_counts[scale])
-            version_counts[scale] = _subtract_count(version_counts[scale], subtrahend, dither)
         log_counts[scale] = max(_subtract_count(log_counts[scale], subtrahend, dither), version_counts[scale])
 
 
@@ -279,7 +267,7 @@ def remove_live_part(counters: Counters, key: int) -> None:
     if counter.key == key:
         version_part = counters.version_parts[counter.version_row]
         counter.user_count, counter.first_time = version_part.user_count, version_part.first_time
-        store_quarter(get_log_counts(counters, key), 0, load_quarter(get_version_log_counts(counters, counter), 0))
+        store_quarter(get_log_counts(counters, key), 0, load_quarter(_get_version_log_counts(counters, counter), 0))
 
 
 @compile_entry

@@ -157,7 +157,7 @@ def map_live_state(
             clock=clock,
             items=arrays["counters"],
             needs_refill=allocate_array(UInt8, LEADER_BUCKET_COUNT),
-            **{name: arrays[name] for name in ("leaders", "floors", "hidden", "version_parts")},
+            **{name: arrays[name] for name in ("leaders", "floors", "blocked", "version_parts")},
         ),
         item_queues=ItemQueues(
             queue_count=queue_count,

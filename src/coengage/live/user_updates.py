@@ -11,13 +11,12 @@ from coengage.index.histories import (
     HISTORY_LIMIT,
     LEVEL_MASK,
     TYPES_SHIFT,
-    get_appendix,
+    estimate_detail,
     get_detail,
     get_earned_factor,
     get_entry_time,
     get_fingerprints,
     get_history_items,
-    has_entry_time,
     view_history_header,
 )
 from coengage.index.strengths import STRENGTHS, quantize_strength
@@ -94,8 +93,6 @@ class UserWriter(Struct):
     graph: Graph
     live: LiveState
     established_degree: int
-    history_limit: int  # A history of this length may be truncated, unless it has an appendix.
-    single_levels: Array[UInt8]  # By type mask: the level of one event without a value, or 0 for several types.
     lookups: Array[Lookup]
     profiles: Array[Profile]
     event: Event  # The one that is being applied.
@@ -130,31 +127,25 @@ def _has_live_copy(arena: Arena, position: int, event: Event) -> bool:
 
 
 @compile_inline
-def get_history_appendix(graph: Graph, user: Lookup, profile: Profile) -> Array[UInt32]:
-    if user.index == NO_INDEX:
-        return get_history_items(profile.history)[:0]
-    part = find_part(graph.histories, user.index)
-    offsets = part.offsets[user.index - part.first_index :]
-    return get_appendix(profile.history, offsets[1] - offsets[0])
+def find_history_item(history: Bytes, key: int) -> int:
+    """Return the item's position, or -1."""
+    item_count = view_history_header(history, 0).item_count
+    position = find_key(get_history_items(history), 0, item_count, key)
+    return position if position < item_count else -1
 
 
 @compile_helper
-def _has_stored_copy(writer: UserWriter, user: Lookup, profile: Profile, row: int) -> bool:
-    """Return whether the version has read `writer.event`, whose item is at `row` of the history."""
-    history, event = profile.history, writer.event
-    length = view_history_header(history, 0).length
-    if row == length < HISTORY_LIMIT:
+def _may_be_stored(writer: UserWriter, user: Lookup, history: Bytes, detail: int) -> bool:
+    """Return whether the version may have read `writer.event`, whose item has `detail` in the user's history."""
+    event = writer.event
+    if (detail >> TYPES_SHIFT) & event.event_type.mask == 0:
         return False
-    count = len(get_fingerprints(get_history_appendix(writer.graph, user, profile)))
-    if count != 0:
-        padded_fingerprints = get_fingerprints(get_appendix(history, len(history)))  # `find_key` reads past `count`.
-        return find_key(padded_fingerprints, 0, count, event.fingerprint) < count
-    if row == length:
-        return False
-    detail = get_detail(history, row)  # Before format version 5, only the newest event of a pair can be recognized.
-    return (detail >> TYPES_SHIFT) & event.event_type.mask != 0 and has_entry_time(
-        history, detail, event.time_ms // 1000
-    )
+    if event.time_ms // 1000 <= get_entry_time(history, detail):
+        return True
+    part = find_part(writer.graph.histories, user.index)
+    offsets = part.offsets[user.index - part.first_index :]
+    count = len(get_fingerprints(history[: offsets[1] - offsets[0]]))
+    return find_key(get_fingerprints(history), 0, count, event.fingerprint) < count
 
 
 @compile_inline
@@ -172,27 +163,29 @@ def _append_live_event(arena: Arena, position: int, event: Event, time_ms: int, 
 def _append_event(writer: UserWriter, user: Lookup, profile: Profile, activity: Activity) -> bool:
     """Append an engagement, by the rules of graph/aggregation.py, and fill the activity's counts.
 
-    Return false for a retry.
+    Return false for an event that may be a retry.
     """
     arena, history, event = writer.live.users.arena, profile.history, writer.event
-    length = view_history_header(history, 0).length
     earlier_position, earlier_row = find_live_event(arena, profile.block_position, event.key)
-    history_row = find_key(get_history_items(history), 0, length, event.key)
-    if _has_live_copy(arena, earlier_position, event) or _has_stored_copy(writer, user, profile, history_row):
+    history_position = find_history_item(history, event.key)
+    detail = estimate_detail(history, history_position) if history_position >= 0 else 0
+    may_be_stored = _may_be_stored(writer, user, history, detail)
+    # Beyond HISTORY_LIMIT, only a live event excludes its item from the responses.
+    if (may_be_stored and history_position < HISTORY_LIMIT) or _has_live_copy(arena, earlier_position, event):
         return False
     earlier = get_block_events(arena, earlier_position)[earlier_row]  # The record at NO_POSITION is all zeros.
     level, time_ms = earlier.level, get_event_time_ms(earlier)
-    if level == 0 and history_row < length:
-        detail = get_detail(history, history_row)
-        level, time_ms = detail & LEVEL_MASK, 1000 * get_entry_time(history, detail)
+    if level == 0 and history_position >= 0:
+        has_detail = history_position < view_history_header(history, 0).detail_count
+        level, time_ms = detail & LEVEL_MASK, 1000 * get_entry_time(history, detail) if has_detail else 0
     elif level == 0:
         activity.flags |= FIRST_OF_PAIR
-    gain = math.log1p(event.weight / (1 + _WEIGHTS[level]))
+    gain = 0.0 if may_be_stored else math.log1p(event.weight / (1 + _WEIGHTS[level]))
     level = quantize_strength(STRENGTHS[level] + gain)
     record = _append_live_event(arena, profile.block_position, event, max(time_ms, event.time_ms), level)
     influence = _get_level_factor(writer, profile, writer.established_degree) ** 2
     record.count_time = activity.event_time
-    record.count_level = activity.count_level = quantize_strength(gain * influence)
+    record.count_level = activity.count_level = 0 if may_be_stored else quantize_strength(gain * influence)
     if earlier.level != 0:
         order_memory()
         earlier.level = 0
@@ -204,12 +197,6 @@ def _get_level_factor(writer: UserWriter, profile: Profile, established_degree: 
     """Return the square root of the user's influence. It is earned by the history that the version has read."""
     activity = writer.event.user_activity
     return get_earned_factor(profile.history, established_degree) * (BUSY_ACTIVITY / max(BUSY_ACTIVITY, activity))
-
-
-@compile_inline
-def _has_history_item(history: Bytes, key: int) -> bool:
-    length = view_history_header(history, 0).length
-    return find_key(get_history_items(history), 0, length, key) < length
 
 
 @compile_inline
@@ -230,11 +217,10 @@ def _find_previous_items(arena: Arena, profile: Profile, keys: Array[UInt32], ti
             if keys[2] != NO_INDEX:
                 return
         position, remaining_count = block.previous_position, remaining_count - block.length
-    history, length = profile.history, view_history_header(profile.history, 0).length
-    own_row = find_key(get_history_items(history), 0, length, keys[0])  # The version may have read the event.
-    start = own_row + 1 if own_row < length else 0
-    for row in range(start, min(start + _MAX_SEARCHED_ITEMS, length)):
-        if 1000 * get_entry_time(history, get_detail(history, row)) <= time_ms:
+    history, header = profile.history, view_history_header(profile.history, 0)
+    start = find_history_item(history, keys[0]) + 1  # The version may have read the event.
+    for row in range(start, min(start + _MAX_SEARCHED_ITEMS, header.item_count)):
+        if row >= header.detail_count or 1000 * get_entry_time(history, get_detail(history, row)) <= time_ms:
             _add_previous_item(keys, get_history_items(history)[row])
         if keys[2] != NO_INDEX:
             return
@@ -301,14 +287,14 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, events: Eve
     if not is_read and not _append_event(writer, user, profile, activity):
         block.activity -= 1
     # A deletion finds a user's entries in the item queues by the history and the live events.
-    if activity.flags & FIRST_OF_PAIR or (is_read and _has_history_item(profile.history, key)):
+    if activity.flags & FIRST_OF_PAIR or (is_read and find_history_item(profile.history, key) >= 0):
         keys = writer.keys[KEYS_PER_ACTIVITY * (writer.activity_count - 1) :]
         _find_previous_items(live.users.arena, profile, keys, time_ms)
     if needs_block and block.inferred_code == NO_INDEX:
         block.inferred_code = events.items[row].code
         activity.flags |= INFERRED_CLUSTER if has_inferred_cluster(live, profile) else 0
     # A new item depends on its first users, so any history in the version gives them full influence in the queues.
-    is_new_item, has_history = key >= live.items.known_count, view_history_header(profile.history, 0).length != 0
+    is_new_item, has_history = key >= live.items.known_count, view_history_header(profile.history, 0).item_count != 0
     level_factor = _get_level_factor(writer, profile, 1 if is_new_item and has_history else writer.established_degree)
     level = MAX_POOL_LEVEL * level_factor * math.sqrt(min(event.weight, 1))
     activity.pool_level = math.ceil(level if is_new_item else level / KNOWN_LEVEL_DIVISOR)

@@ -14,7 +14,6 @@ from coengage.events.schema import MAX_TIMESTAMP, list_sparse_columns
 from coengage.events.values import compute_value_factors, encode_values
 from coengage.index.encoded_ids import encode_ids, get_encoded_size
 from coengage.index.formats import ITEM_IDS, NO_INDEX
-from coengage.index.strengths import quantize_strength
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.memory import allocate_array
@@ -77,11 +76,6 @@ def set_items_hidden(live: LiveState, nodes: Array[Node], item_ids: Bytes, is_hi
     refill_leaders(live.counters, items.known_count + items.totals.new_count)
 
 
-@compile_entry
-def set_single_level(writer: UserWriter, type_mask: int, weight: float) -> None:
-    writer.single_levels[type_mask] = quantize_strength(np.log1p(weight))
-
-
 class LiveWriter:
     """The only writer of a live state. Its writes must not overlap. A call that fails in a round can be repeated."""
 
@@ -93,8 +87,6 @@ class LiveWriter:
             graph=shard.graph,
             live=shard.live,
             established_degree=shard.manifest.established_degree,
-            history_limit=shard.files.history_limit,
-            single_levels=allocate_array(UInt8, 256),
             lookups=allocate_array(Lookup, LOOKUP_BLOCK_LENGTH),
             profiles=allocate_array(Profile, LOOKUP_BLOCK_LENGTH),
             event=Event(),
@@ -107,9 +99,6 @@ class LiveWriter:
             )
             for name, weight in {**event_weights, **version_weights}.items()
         }
-        for weight, mask in sorted(self._event_types.values(), reverse=True):  # The lightest type of a mask is last.
-            if weight > 0:
-                set_single_level(self._users, mask, weight)
         self.activity_log.has_unknown_types = any(
             event_weights.get(name, 0) > 0 for name in shard.manifest.ignored_event_counts
         )

@@ -12,37 +12,16 @@ from numpy.typing import NDArray
 
 from coengage.core.array_file import Arrays
 from coengage.core.errors import CorruptFileError
-from coengage.core.rows import Rows, compute_offsets
+from coengage.core.rows import Rows
 from coengage.index.encoders import encode_hot_lists
 from coengage.index.formats import FORMAT_VERSION, FUSED_POPULAR_LENGTH
-from coengage.index.histories import create_history_entries, encode_histories
-from coengage.index.lists import LIST_HEADER_SIZE, WIDE_INDEX_BITS, decode_list
+from coengage.index.lists import WIDE_INDEX_BITS, decode_list
+from coengage.migrations.history_rows import VERSION_2_HISTORY_LIMIT, convert_histories, convert_version_2_histories
 
 FileArrays = dict[str, NDArray[Any]]
 
-VERSION_2_HISTORY_LIMIT = 1000
-_ENTRY = np.dtype([("item", "<u4"), ("level", "u1")])
-_TIE_FLAG = 0x80  # The next, older entry has the same timestamp.
-_LEVELS_PER_STRENGTH = 24
-
-
-def _convert_histories(offsets: NDArray[np.int64], data: NDArray[np.uint8]) -> Arrays:
-    """Version 2 has an order but no times or types, so entries get times within the first second of 1970."""
-    is_entry = np.ones(offsets[-1], np.bool_)
-    is_entry[offsets[:-1, None] + np.arange(LIST_HEADER_SIZE)] = False
-    entries, lengths = data[: offsets[-1]][is_entry].view(_ENTRY), (np.diff(offsets) - LIST_HEADER_SIZE) // 5
-    starts, time_steps = compute_offsets(lengths), compute_offsets(entries["level"] < _TIE_FLAG)
-    times_ms = 999 + np.repeat(time_steps[starts[:-1]], lengths) - time_steps[:-1]
-    strengths = entries["level"] % _TIE_FLAG / np.float32(_LEVELS_PER_STRENGTH)
-    engaged = create_history_entries(starts, entries["item"], strengths, times_ms, np.full(len(entries), 0xFF))
-    full_count = np.count_nonzero(lengths >= VERSION_2_HISTORY_LIMIT)
-    return {**encode_histories(engaged), "items": entries["item"], "full_count": np.array([full_count])}
-
 
 def _convert_version_2(arrays: FileArrays, common: Arrays) -> None:
-    if "histories.data" in arrays:
-        histories = _convert_histories(arrays["histories.offsets"], arrays["histories.data"])
-        arrays |= {f"histories.{name}": array for name, array in histories.items()}
     if "popular" in arrays:
         items, weights = decode_list(arrays.pop("popular").data, 0, WIDE_INDEX_BITS)
         arrays |= {"popular_items": items, "popular_weights": weights[:FUSED_POPULAR_LENGTH].astype(np.float32)}
@@ -56,6 +35,8 @@ def _convert_version_2(arrays: FileArrays, common: Arrays) -> None:
 # In order: the format versions to which a conversion applies, and the conversion.
 _CONVERSIONS: list[tuple[range, Callable[[FileArrays, Arrays], None]]] = [
     (range(2, 3), _convert_version_2),
+    (range(2, 3), convert_version_2_histories),
+    (range(4, 7), convert_histories),
 ]
 
 

@@ -1,13 +1,12 @@
 """Finds what the version and the live state hold about a shard's users."""
 
 from coengage.index.formats import NO_INDEX
-from coengage.index.histories import get_history_items, view_history_header
+from coengage.index.histories import HISTORY_HEADER_SIZE, WORD_SIZE, view_history_header
 from coengage.index.tables import Lookup, find_nodes, find_part, get_code, get_row, prefetch_offset
 from coengage.jit.arrays import prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt32
-from coengage.jit.vectors import LANE_COUNT
 from coengage.live.id_map import NO_POSITION, Arena, prefetch_bucket, prefetch_first_node, prefetch_position
 from coengage.live.items import is_bit_set
 from coengage.live.pool import get_uncoded_cluster
@@ -16,7 +15,8 @@ from coengage.live.user_events import find_newest_block, get_block
 from coengage.retrieval.graph import Graph
 
 _PREFETCHED_BLOCK_COUNT = 6
-_PREFETCHED_ITEM_COUNT = 256
+# Of a history row: what is prefetched before its header is read, and in all.
+_HEAD_SIZE, _MAX_PREFETCHED_SIZE = 3 * CACHE_LINE_SIZE, 20 * CACHE_LINE_SIZE
 
 
 class Profile(Struct):
@@ -56,14 +56,15 @@ def find_profiles(
         profile.id_hash, profile.codes, profile.history = user.id_hash, user.codes, graph.empty_row
         if user.index != NO_INDEX:
             profile.history = get_row(find_part(graph.histories, user.index), user.index)
-            for line in range(3):
-                prefetch_element(profile.history, CACHE_LINE_SIZE * line)
+            for offset in range(0, _HEAD_SIZE, CACHE_LINE_SIZE):
+                prefetch_element(profile.history, offset)
     for row in range(len(lookups)):
         profiles[row].block_position = find_newest_block(live.users, lookups[row])
         prefetch_position(live.users.arena, profiles[row].block_position)
-        history = profiles[row].history
-        for index in range(0, min(view_history_header(history, 0).length, _PREFETCHED_ITEM_COUNT), LANE_COUNT):
-            prefetch_element(get_history_items(history), index)
+        header = view_history_header(profiles[row].history, 0)
+        row_size = HISTORY_HEADER_SIZE + WORD_SIZE * (header.detail_count + header.item_count)
+        for offset in range(_HEAD_SIZE, min(row_size + CACHE_LINE_SIZE, _MAX_PREFETCHED_SIZE), CACHE_LINE_SIZE):
+            prefetch_element(profiles[row].history, min(offset, row_size))
     _prefetch_older_blocks(live.users.arena, profiles[: len(lookups)])
     return size
 

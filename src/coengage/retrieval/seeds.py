@@ -7,7 +7,9 @@ rank: they are seeds of the item queues only.
 
 from coengage.index.histories import (
     LEVEL_MASK,
+    MIN_DETAIL_COUNT,
     TIE_FLAG,
+    compute_seed_rank,
     get_detail,
     get_entry_time,
     get_history_items,
@@ -33,10 +35,9 @@ from coengage.live.user_events import (
 from coengage.retrieval.profiles import Profile
 
 MAX_USER_SEEDS = 256
-MAX_QUEUE_SEEDS = 3  # Of a user's items, and as many of a request's seed items.
+MAX_QUEUE_SEEDS = MIN_DETAIL_COUNT  # Of a user's items, and as many of a request's seed items.
 AGE_UNIT_MS = 600_000
 AGE_OCTAVE_COUNT = 15  # Ages count in whole octaves, and are all equal from 114 days.
-RANK_ROUNDING = 0.4871  # Far from simple fractions, so that a rounding error never changes a rank.
 _SORT_GAPS = (1093, 364, 121, 40, 13, 4, 1)
 _MAX_INSERTION_SORT_LENGTH = 300  # Events mostly arrive in order, so larger gaps only bound the worst case.
 
@@ -161,9 +162,9 @@ def select_seeds(selector: SeedSelector, live: LiveState, profile: Profile, seed
     )
     live_row, history_row, seed_count, previous_time_ms = 0, 0, 0, -1
     newer_strength, total_strength, min_weight, selector.newest_count = 0.0, 0.0, 0.0, 0
-    while live_row < live_count or history_row < header.length:
+    while live_row < live_count or history_row < header.detail_count:
         detail, is_superseded = get_detail(history, history_row), False
-        time_ms = 1000 * get_entry_time(history, detail) if history_row < header.length else -1
+        time_ms = 1000 * get_entry_time(history, detail) if history_row < header.detail_count else -1
         if live_row < live_count and engagements[live_row].time_ms >= time_ms:
             key, level, time_ms = engagements[live_row].key, engagements[live_row].level, engagements[live_row].time_ms
             is_tied, previous_time_ms, live_row = time_ms == previous_time_ms, time_ms, live_row + 1
@@ -180,7 +181,7 @@ def select_seeds(selector: SeedSelector, live: LiveState, profile: Profile, seed
         if is_superseded or key >= live.items.known_count:
             continue
         total_strength += STRENGTHS[level]
-        rank = newer_strength / STRENGTHS[level] + RANK_ROUNDING
+        rank = compute_seed_rank(newer_strength, level)
         if rank < len(rank_weights):
             seed, age_weight = seeds[seed_count], get_age_weight(selector, live.clock.now_ms - time_ms)
             seed.key, seed.weight = key, STRENGTHS[level] * rank_weights[int(rank)] * age_weight

@@ -21,7 +21,7 @@ from coengage.live.items import write_new_ids
 from coengage.live.pool import clear_pool
 from coengage.live.user_deletions import delete_users
 from coengage.live.user_updates import apply_user_events
-from coengage.live.writer import set_items_hidden, set_single_level
+from coengage.live.writer import set_items_hidden
 from coengage.retrieval.attributes.matching import select_matching_rows
 from coengage.retrieval.attributes.updates import apply_attribute_rows
 from coengage.retrieval.batch_ranking import rank_requests
@@ -37,7 +37,7 @@ KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (rank_requests,),
     (open_batch, plan_list_reads, answer_read),
     (route_requests, plan_id_reads, write_responses, read_results, write_results),
-    (apply_user_events, delete_users, set_items_hidden, set_single_level, write_new_ids, translate_keys),
+    (apply_user_events, delete_users, set_items_hidden, write_new_ids, translate_keys),
     (apply_activities, summarize_activities, clear_pool, load_item_counts),
     (apply_attribute_rows, select_matching_rows, lacks_records_for_terms),
 )

@@ -35,7 +35,6 @@ from coengage.graph.trends import (
     TrendCounts,
     compute_trend_decay,
     count_trends,
-    sum_pair_counts,
     sum_trend_counts,
 )
 from coengage.graph.weights import (
@@ -46,8 +45,6 @@ from coengage.graph.weights import (
     sum_item_statistics,
 )
 from coengage.index.formats import POPULAR_LENGTH
-from coengage.index.histories import CountLevels
-from coengage.index.strengths import STRENGTHS, quantize_strengths
 
 TRENDING_ITEM_COUNT = 1 << 20
 _TRENDING_HALF_LIFE_INDEX = 2  # Of the count that selects them.
@@ -92,7 +89,7 @@ class AggregateInputs(NamedTuple):
 
 class AggregateResult(NamedTuple):
     nodes: FileReference
-    histories: FileReference  # Histories, EventFingerprints, CountLevels. Items index the concatenated reports.
+    histories: FileReference  # Histories and EventFingerprints. Items index the concatenated reports.
     reports: FileReference
     user_count: int
     engaged_user_count: int
@@ -147,16 +144,14 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking, len(items.hashes))
     last_time = int(histories.timestamps.max(initial=0))
-    event_gains.gains[:] *= repeat_rows(compute_trend_weights(np.diff(histories.offsets)), fingerprints.offsets)
-    # The items get the rounded counts that the histories store, so a deletion subtracts exactly what was added.
-    levels = quantize_strengths(sum_pair_counts(event_gains, histories.timestamps))
-    trends = count_trends(event_gains, histories, STRENGTHS.astype(np.float32)[levels], last_time)
-    count_levels = CountLevels(histories.offsets, levels.view(np.uint32).ravel())
+    trend_weights = repeat_rows(compute_trend_weights(np.diff(histories.offsets)), histories.offsets)
+    event_gains.gains[:] *= trend_weights[event_gains.pairs]
+    trends = count_trends(event_gains, histories, last_time)
     report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends)
     offsets = find_partition_offsets(items.hashes, inputs.partition_count)
     return AggregateResult(
         write_columns(store, "user-nodes", partition, Nodes(users.ids, np.diff(histories.offsets).astype(np.uint32))),
-        write_messages(store, "histories", partition, [histories, fingerprints, count_levels]),
+        write_messages(store, "histories", partition, [histories, fingerprints]),
         write_shuffle(store, "item-reports", partition, report, offsets, id_bytes=items.ids.offsets[offsets]),
         len(users.hashes),
         int(np.count_nonzero(np.diff(histories.offsets))),

@@ -39,9 +39,8 @@ from coengage.index.encoders import (
     estimate_item_id_size,
 )
 from coengage.index.formats import POPULAR_LENGTH, ItemCounts
-from coengage.index.histories import CountLevels
 
-UserRows = TypeVar("UserRows", Histories, EventFingerprints, CountLevels)
+UserRows = TypeVar("UserRows", Histories, EventFingerprints)
 
 
 class ListInputs(NamedTuple):
@@ -84,7 +83,6 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
     neighbors = truncate_rows(neighbors, get_lengths(nodes.degrees, plan.lists.min_served_users, plan.lists.neighbors))
     histories = read_histories(store, inputs.histories[partition])
     [fingerprints] = read_messages(store, [inputs.histories[partition].histories], 1, EventFingerprints)
-    [count_levels] = read_messages(store, [inputs.histories[partition].histories], 2, CountLevels)
     files = []
     for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
         arrays = encode_user_lists(
@@ -93,8 +91,8 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
             slice_rows(neighbors, start, end),
             plan.get_node_count(NodeType.USER),
             inputs.weight_unit,
+            plan.ranking.seed_rank_limit,
             _slice_histories(fingerprints, start, end),
-            _slice_histories(count_levels, start, end),
         )
         files.append(ShardFile(shard, end - start, store.write_arrays(f"user-lists/{partition}-{shard}", arrays)))
     return files

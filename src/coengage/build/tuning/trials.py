@@ -45,6 +45,7 @@ from coengage.index.encoders import (
     encode_user_lists,
 )
 from coengage.index.formats import POPULAR_LENGTH
+from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.validation import validate_shard
 from coengage.model.quantizer import NO_CODE
 from coengage.retrieval.local_engine import LocalEngine
@@ -111,7 +112,7 @@ def _encode_other_tables(
     return [
         encode_item_ids(0, sample.item_ids, np.zeros(item_count, np.uint32), statistics.degrees),
         encode_user_ids(0, sample.user_ids, codes[sample.users]),
-        encode_user_lists(0, sample.user_histories, create_empty_lists(user_count), user_count, weight_unit=1.0),
+        encode_user_lists(0, sample.user_histories, create_empty_lists(user_count), user_count, 1.0, HISTORY_LIMIT),
         encode_cluster_lists(
             0, rank_cluster_items(cluster_terms, range(cluster_count), budget.cluster_items), item_count
         ),

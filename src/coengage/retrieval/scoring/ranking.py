@@ -5,7 +5,7 @@ of deeper reads, and the fallback's fill. No tier depends on `count`, so a respo
 larger count.
 """
 
-from coengage.index.histories import get_history_items, view_history_header
+from coengage.index.histories import get_seen_items
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_helper
 from coengage.jit.types import Array, UInt32
@@ -49,7 +49,7 @@ def _stage_exclusions(context: Context, request: RequestState) -> None:
     stage_keys(accumulator, request.result_keys[: request.result_count])
     stage_keys(accumulator, request.listed_keys[0 if request.options.exclude_seen else request.listed_seed_count :])
     if request.options.exclude_seen:
-        stage_keys(accumulator, get_history_items(history)[: view_history_header(history, 0).length])
+        stage_keys(accumulator, get_seen_items(history))
         position = request.profile.block_position
         for _ in range(MAX_BLOCK_COUNT):
             if position == NO_POSITION:
