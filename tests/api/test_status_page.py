@@ -11,6 +11,7 @@ import pytest
 from playwright.sync_api import expect
 
 from coengage import Client
+from coengage.core.errors import CoengageError
 from tests.support.browser import open_page, requires_chromium
 from tests.support.cluster import LocalCluster
 from tests.support.sample_events import generate_group_events
@@ -86,7 +87,10 @@ def look_up_user(page, user_id):
 
 
 def test_new_cluster_shows_the_next_step(cluster, client, page):
-    expect(page.locator("#next-step")).to_contain_text(f"coengage import FILE --url {page.url[:-1]}")
+    expect(page.locator("#next-step")).to_contain_text(f"coengage import FILE --url {page.url[:-1]} --api-key")
+    with pytest.raises(CoengageError, match="no event"):
+        client.build()
+    assert client.get_status()["builds"]["available"]
     expect(page.locator("#node-summary")).to_have_text("5 of 5 up")
     cluster.signal_node("worker-0", signal.SIGSTOP)
     client.send_events(EVENTS, backfill=True)
@@ -165,6 +169,41 @@ def edit_responses(page, path, edit):
     page.route(re.compile(path), handle_route)
 
 
+def test_texts_follow_the_running_stage_and_the_newest_offset(built_page):
+    def edit_status(status):
+        stage = {"started_at": status["time"], "seconds": 1, "task_count": 2}
+        stages = [
+            stage | {"name": "tune-replay", "finished_count": 1},
+            stage | {"name": "clusters", "finished_count": 2},
+        ]
+        status["build"] |= {"state": state, "stage": "clusters", "progress": 1.0, "stages": stages}
+        status["version"] = status["log"] = None
+
+    state = "building"
+    edit_responses(built_page, "v1/status", edit_status)
+    expect(built_page.locator("#build-state")).to_have_text(re.compile(r"^stage tune-replay, [^%]* elapsed"))
+    state = "idle"
+    expect(built_page.locator("#next-step")).to_contain_text("Events are saved")
+    built_page.unroute_all(behavior="ignoreErrors")
+
+
+def test_example_does_not_overwrite_a_typed_id(built_page):
+    routes = []
+    built_page.route(re.compile("v1/example-user"), lambda route: routes.append(route))
+    built_page.get_by_role("button", name="Try an example").click()
+    wait_until(lambda: built_page.get_by_label("User ID").fill("typed") or routes, "the request")
+    routes[0].fulfill(json={"user_id": "user-0-1"})
+    expect(built_page.locator("#lookup-summary")).to_contain_text("candidates for user-0-1")
+    expect(built_page.get_by_label("User ID")).to_have_value("typed")
+
+
+def test_failed_poll_leaves_a_gap_in_the_live_delay(built_page):
+    path = built_page.get_by_role("img", name="Delay of live events (ms)").locator("path")
+    expect(path).to_have_attribute("d", re.compile("M"))
+    built_page.route(re.compile("v1/traffic"), lambda route: route.abort(), times=1)
+    expect(path).to_have_attribute("d", re.compile("M.*M"))
+
+
 def test_lookup_shows_ids_unambiguously_and_from_the_first_rank(built_page):
     page, summary = built_page, built_page.get_by_role("status")
     edit_responses(page, "v1/explain", lambda body: body.update(seeds=["x, y", "a\u202eb", "plain"]))
@@ -205,6 +244,9 @@ def test_outage_dates_the_values_and_names_the_cause(cluster, built_page):
     expect(page.locator("#status")).to_have_css("opacity", "0.5")
     expect(page.locator("#status-time")).to_contain_text("came from server-")
     expect(page.locator("#node-summary")).to_have_text("states unknown")
+    expect(page.locator("#reads, #writes, #builds")).to_have_text(["unavailable"] * 3)
+    expect(page.locator("#nodes .badge")).to_have_text(["unknown"] * 5)
+    expect(page.locator("#status-time")).to_have_text(re.compile(r"Other servers: server-\d at 127\.0\.0\.1:\d+\."))
     cluster.signal_node("storage-0", signal.SIGCONT)
     expect(page.locator("#status")).to_have_css("opacity", "1")
     for name in "server-0", "server-1":

@@ -45,7 +45,7 @@ def test_builds_depend_on_the_leaders_shard_count():
 
 @pytest.mark.parametrize(("state", "expected"), [("idle", ["build failed"]), ("building", [])])
 def test_builds_are_available_while_one_runs(state, expected):
-    error = records.BuildFailure("cut", "the log has no events", 0, 0)
+    error = records.BuildFailure("cut", "etcd does not answer", 0, 0)
     assert list_causes(create_state(shard_count=1, state=state, last_error=error), "builds") == expected
 
 

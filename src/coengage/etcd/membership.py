@@ -48,6 +48,7 @@ class NodeInfo(msgspec.Struct, frozen=True):
     crash_count: int = 0  # Consecutive earlier processes that ended without leaving, soon after their start.
     setting_digests: dict[str, str] | None = None  # See compute_setting_digests. Since format version 2.
     event_types: tuple[str, ...] = ()  # Only of a server. Since format version 2.
+    public_address: str | None = None  # Only of a server: the "host:port" of its HTTP API.
 
     @property
     def host(self) -> str:
@@ -136,6 +137,9 @@ class Registration:
         self._node = msgspec.structs.replace(
             self._node, setting_digests=compute_setting_digests(config, role), event_types=event_types, **resources
         )
+        if role == "server":
+            public_address = f"{config.node.host}:{config.node.http_port}"
+            self._node = msgspec.structs.replace(self._node, public_address=public_address)
         self._storage_addresses = config.cluster.storage_nodes
         self._get_fault, self._get_warning = get_fault, get_warning
         self._ttl_seconds = ttl_seconds

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from coengage.core.errors import CoengageError
 
 INPUT_STAGE = "input"  # Of a failure that only new events or another configuration can cure.
+EMPTY_LOG_CAUSE = "the log has no events"
 
 
 class BuildError(CoengageError):

@@ -33,7 +33,7 @@ from coengage.log.archive.store import Archive
 from coengage.log.maintenance.merge_space import wait_for_merge_space
 from coengage.log.metadata.attribute_names import read_names
 from coengage.log.read.cut import LogCut, open_cut, read_newest_offset
-from coengage.publication.progress import INPUT_STAGE, BuildError, StageProgress
+from coengage.publication.progress import EMPTY_LOG_CAUSE, INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import (
     BuildFailure,
     BuildInputs,
@@ -285,7 +285,7 @@ class BuildRunner:
         graphs = self._switch_driver.get_published_graphs()
         published_offset = graphs[-1].log_offset if graphs else 0
         if not graphs and await read_newest_offset(self._etcd) == 0:
-            raise BuildError(CUT_STAGE, "the log has no events")
+            raise BuildError(CUT_STAGE, EMPTY_LOG_CAUSE)
         await wait_for_merge_space(self._config, self._etcd, self._leadership.leader_condition)
         cut_clock_time = read_clock()
         deadline, graph_age = self._config.build.freshness_deadline, self._switch_driver.get_newest_age() or 0.0

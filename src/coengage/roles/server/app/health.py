@@ -14,7 +14,7 @@ from coengage.etcd.membership import Members, NodeInfo, group_by_setting
 from coengage.log.metadata.catalog import MAX_SEGMENT_COUNT
 from coengage.log.metadata.restore_state import RestoreState
 from coengage.log.metadata.status import MERGED_DISK_FAULT, LogStatus, StorageHealth
-from coengage.publication.progress import INPUT_STAGE
+from coengage.publication.progress import EMPTY_LOG_CAUSE, INPUT_STAGE
 from coengage.publication.records import ControllerStatus, ServerReport, VersionRecord
 
 HealthState = Literal["up", "loading", "leaving", "failing", "down"]
@@ -31,6 +31,7 @@ class NodeStatus(Struct):
     address: str
     state: HealthState
     detail: str = ""
+    public_address: str | None = None  # Of a running server's HTTP API.
 
 
 class Problem(NamedTuple):
@@ -73,7 +74,7 @@ class ClusterState:
 
 
 def _describe_live_node(node: NodeInfo, controller: ControllerStatus) -> NodeStatus:
-    status = NodeStatus(node.name, node.role, node.address, "up")
+    status = NodeStatus(node.name, node.role, node.address, "up", public_address=node.public_address)
     if node.fault:
         status.state, status.detail = "failing", node.fault
     elif node.role == "server":
@@ -198,7 +199,7 @@ def _check_builds(state: ClusterState) -> Iterator[Problem]:
     shard_count = state.controller.build.shard_count or state.config.serving.shards
     if server_count < shard_count:
         yield Problem(f"too few servers for a new version: {server_count=}, {shard_count=}", ("builds",))
-    if error := state.controller.build.last_error:
+    if (error := state.controller.build.last_error) and error.cause != EMPTY_LOG_CAUSE:
         text = error.cause if error.stage == INPUT_STAGE else "build failed"
         yield Problem(text, ("builds",) if state.controller.build.state == "idle" else ())
     for node in state.nodes:

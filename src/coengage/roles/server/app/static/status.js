@@ -17,6 +17,7 @@ let points = [];
 let previousSamples = new Map(); // By server name.
 let statusTime = null;
 let statusServer = null;
+let statusNodes = [];
 let lookupCount = 0;
 
 const getElement = (id) => document.getElementById(id);
@@ -54,7 +55,10 @@ function createId(id) {
   return createElement("bdi", {}, text);
 }
 const createIdList = (ids) => ids.flatMap((id) => [", ", createId(id)]).slice(1);
-const createCommand = (text) => createCode(`coengage ${text} --url ${new URL(".", location).href.slice(0, -1)}`);
+function createCommand(text) {
+  const keyOption = sessionStorage.getItem("apiKey") ? " --api-key ADMIN_KEY" : "";
+  return createCode(`coengage ${text} --url ${new URL(".", location).href.slice(0, -1)}${keyOption}`);
+}
 const createBadge = (text, state = "") => createElement("span", { class: `badge ${state}` }, text);
 const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, ...[cell].flat())));
 
@@ -80,7 +84,8 @@ async function sendRequest(target) {
   if (response.ok) return response;
   if (apiKey !== sessionStorage.getItem("apiKey")) return sendRequest(target);
   if ([401, 403].includes(response.status)) getElement("key-form").hidden = false;
-  throw new Error(await describeRefusal(response, Boolean(apiKey)));
+  const isOutage = response.status === 503 && response.headers.get("Content-Type") === "application/problem+json";
+  throw Object.assign(new Error(await describeRefusal(response, Boolean(apiKey))), { isOutage });
 }
 
 const fetchJson = async (target) => (await sendRequest(target)).json();
@@ -90,10 +95,12 @@ function renderHealth(text, state) {
   getElement("health").className = `badge ${state}`;
 }
 
-function describeNextStep({ version, log, build, writes }) {
+function describeNextStep({ version, log, build, writes, newest_offset: newestOffset }) {
   if (version || !writes.available) return [];
   if (build.state !== "idle") return ["The first version is being built."];
-  if (log?.row_count) return ["Events are saved. Run ", createCommand("build"), " to serve them now."];
+  // The count follows a few seconds after the offset, which deletions advance too.
+  const hasDeletions = log?.erasure?.erased_offset || log?.erasure?.pending_deletion_count;
+  if (log?.row_count || (newestOffset && !hasDeletions)) return ["Events are saved. Run ", createCommand("build"), " to serve them now."];
   return ["No events are saved yet. Run ", createCommand("import FILE"), " to add some."];
 }
 
@@ -125,8 +132,9 @@ function describeBuild({ build, leader, nodes, time }, duration) {
   if (build.state === "publishing") return `publishing, ${elapsed}`;
   if (!nodes.some((node) => node.role === "worker" && node.state === "up")) return `waiting for a worker, ${elapsed}`;
   // The progress covers only the stages after the tuning, whose number of rounds is not known in advance.
-  const progress = build.progress > 0 ? `${Math.round(100 * build.progress)}%, ` : "";
-  return `stage ${build.stage}, ${progress}${elapsed}`;
+  const progress = build.progress > 0 && build.progress < 0.995 ? `${Math.round(100 * build.progress)}%, ` : "";
+  const runningStage = build.stages.findLast((stage) => stage.finished_count < stage.task_count);
+  return `stage ${runningStage?.name ?? build.stage}, ${progress}${elapsed}`;
 }
 
 function renderBuild(status) {
@@ -253,23 +261,35 @@ async function refreshPlots() {
     setContent("plots", ...PLOTS.map(createPlot));
     getElement("plots").classList.remove("outdated");
   } catch {
-    previousSamples.clear(); // The next point is undefined, which leaves a gap.
+    previousSamples.clear();
+    if (points.length) points.push({ time: Date.now() / 1000 }); // It has no values, which leaves a gap.
     getElement("plots").classList.add("outdated");
   }
 }
 
-function renderOutdated() {
+function describeOtherServers() {
+  const others = statusNodes.filter((node) => node.public_address && node.name !== statusServer);
+  return others.length ? ` Other servers: ${others.map((node) => `${node.name} at ${node.public_address}`).join(", ")}.` : "";
+}
+
+// A server refuses the status only if it can't reach a majority of the storage nodes.
+function renderOutdated(isOutage = false) {
   renderHealth("unknown", "down");
+  for (const operation of ["reads", "writes", "builds"]) {
+    setContent(operation, createElement("span", { class: isOutage ? "down" : "" }, isOutage ? "unavailable" : "unknown"));
+  }
+  renderNodes(statusNodes.map((node) => ({ ...node, state: "unknown", detail: "" })));
   setContent("node-summary", "states unknown");
-  setContent("status-time", statusTime ? `The values below are from ${formatTime(statusTime)}. They came from ${statusServer}.` : "");
+  const origin = `The values below are from ${formatTime(statusTime)}. They came from ${statusServer}.`;
+  setContent("status-time", statusTime ? origin + describeOtherServers() : "");
   getElement("status").classList.add("outdated");
 }
 
 async function refreshStatus() {
-  const timer = setTimeout(renderOutdated, OUTDATED_AFTER_MS);
+  const timer = setTimeout(() => getElement("status").classList.contains("outdated") || renderOutdated(), OUTDATED_AFTER_MS);
   try {
     const status = await fetchJson("v1/status");
-    [statusTime, statusServer] = [Date.now(), status.server];
+    [statusTime, statusServer, statusNodes] = [Date.now(), status.server, status.nodes];
     for (const id of ["error", "status-time"]) setContent(id);
     getElement("status").classList.remove("outdated");
     renderSummary(status);
@@ -278,7 +298,7 @@ async function refreshStatus() {
     renderNodes(status.nodes);
   } catch (error) {
     setContent("error", error.message);
-    renderOutdated();
+    renderOutdated(error.isOutage);
   }
   clearTimeout(timer);
 }
@@ -312,13 +332,13 @@ function renderCandidates(userId, { version, items, scores, sources, reasons, cl
 
 // A reply is ignored if a later lookup has started.
 async function lookUpUser(getUserId) {
-  const lookupNumber = ++lookupCount;
+  const [lookupNumber, typedId] = [++lookupCount, getElement("user-id").value];
   getElement("lookup-result").hidden = true;
   setContent("lookup-summary", "Loading…");
   try {
     const userId = await getUserId();
     if (userId === null) throw new Error("No user has saved events.");
-    if (lookupNumber === lookupCount) getElement("user-id").value = userId;
+    if (lookupNumber === lookupCount && getElement("user-id").value === typedId) getElement("user-id").value = userId;
     const byteCount = new TextEncoder().encode(userId).length;
     if (byteCount > MAX_ID_BYTES) throw new Error(`An ID has at most ${MAX_ID_BYTES} bytes, and this one has ${byteCount}.`);
     const explanation = await fetchJson(`v1/explain?${new URLSearchParams({ user_id: userId })}`);
