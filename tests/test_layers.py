@@ -25,7 +25,7 @@ ALLOWED_IMPORTS = {
     "transport": BASE,
     "etcd": NETWORK | {"migrations"},
     "log": NETWORK | {"events", "migrations"},
-    "publication": NETWORK,
+    "publication": NETWORK | {"migrations.manifests"},
     "build": ALGORITHMS | NETWORK | {"publication"},
     "roles.storage": NETWORK | {"events", "log", "migrations", "publication"},
     "roles.worker": NETWORK | {"build", "log"},

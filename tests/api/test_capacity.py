@@ -106,7 +106,7 @@ def test_longer_history_needs_more_storage_disk():
     assert month > 20 * day
 
 
-@pytest.mark.parametrize("option", ["--no-routing", "--max-batch-delay 10ms", "--servers 48", "--refresh-interval 10m"])
+@pytest.mark.parametrize("option", ["--no-routing", "--servers 48", "--refresh-interval 10m"])
 def test_option_raises_the_serving_cores_of_a_fixed_layout(option):
     layout = "--items 2e9 --shards 8 --servers 24 --processes 1 --workers 4 --storage-nodes 3 --max-batch-delay 25ms"
     plan = run_plan(layout)

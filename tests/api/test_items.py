@@ -19,8 +19,7 @@ CONFIG = {"ranking": {"tune": False}}
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """Its item IDs are sharded."""
-    config = CONFIG | {"serving": {"replicated_memory": 0, "processes": 1}}
+    config = CONFIG | {"serving": {"processes": 1}}
     with LocalCluster(tmp_path_factory.mktemp("cluster"), config, storage_nodes=1, workers=1, replicas=1) as cluster:
         with Client(cluster.url) as client:
             client.send_events(generate_group_events(), backfill=True)

@@ -33,8 +33,7 @@ EVENTS = [
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    config = CONFIG | {"serving": {"replicated_memory": 0}}
-    with LocalCluster(tmp_path_factory.mktemp("surfaces"), config, replicas=1, storage_nodes=1, workers=1) as cluster:
+    with LocalCluster(tmp_path_factory.mktemp("surfaces"), CONFIG, replicas=1, storage_nodes=1, workers=1) as cluster:
         with Client(cluster.endpoints) as client:
             client.upsert_items(list(ITEMS.values()))
             client.send_events(EVENTS, backfill=True)

@@ -115,7 +115,7 @@ def test_builds_under_load_hold_exactly_the_events_up_to_their_cut(cluster, clie
 
 def test_servers_download_lists_while_the_build_runs(cluster, client, fault_directory):
     def list_directories():
-        return set(cluster.data_directory.glob("server-*/files/*/item-lists"))
+        return set(cluster.data_directory.glob("server-*/files/*/user-lists"))
 
     initial_directories = list_directories()
     (fault_directory / "block").touch()

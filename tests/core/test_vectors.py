@@ -9,21 +9,13 @@ from hypothesis.extra.numpy import arrays
 
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.lane_compression import store_lanes
-from coengage.jit.types import Array, Int32, UInt8
-from coengage.jit.vectors import load_packed, load_vector, sort_lanes, store_vector
-
-PACKED = np.dtype([("word", "<i4"), ("byte", "u1")])
+from coengage.jit.types import Array, Int32
+from coengage.jit.vectors import load_vector, sort_lanes, store_vector
 
 
 @compile_entry
 def sort_in_place(values):
     store_vector(values, 0, sort_lanes(load_vector(values, 0)))
-
-
-@compile_entry
-def filter_words(records, minimum, target):
-    words, fifth_bytes = load_packed(records, 0)
-    store_lanes(target, 0, words, (words >= minimum) & (fifth_bytes >= 128))
 
 
 @compile_entry
@@ -36,16 +28,6 @@ def test_lanes_are_sorted_in_descending_order(values):
     expected = sorted(values.tolist(), reverse=True)
     sort_in_place(Array(Int32, values))
     assert values.tolist() == expected
-
-
-@given(records=arrays(PACKED, 16, fill=st.nothing()), minimum=st.integers(-(2**31), 2**31 - 1))
-def test_packed_records_are_filtered_in_order(records, minimum):
-    expected, words = (
-        [word for word, byte in records.tolist() if word >= minimum and byte >= 128],
-        np.zeros(16, np.int32),
-    )
-    filter_words(Array(UInt8, records.tobytes()), minimum, Array(Int32, words))
-    assert words.tolist()[: len(expected)] == expected
 
 
 def test_every_mask_selects_its_lanes_in_order():

@@ -417,9 +417,7 @@ def check_deleted_ids(history):
 
 
 def check_shard_isolation(history):
-    """With all lists replicated and one shard down, the remaining servers answer the other shards' users."""
-    if not get_setting(history, "is_fully_replicated"):
-        return
+    """With one shard down, the remaining servers answer the other shards' users."""
     faults, responsiveness = select_faults(history, SERVING_ROLES), []
     for fault in faults:
         if "lost_slots" not in fault.result or count_overlaps(fault, faults):

@@ -31,9 +31,6 @@ _BASE_CONFIG = {
 CONFIGS = {
     "flag": _BASE_CONFIG,
     "refuse": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"stale_policy": "refuse"}},
-    "sharded": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"replicated_memory": 0}},
-    # As the graph grows, all lists are replicated, then some, and at last not even the item IDs.
-    "partial": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"replicated_memory": "300kB"}},
     "retention": {
         **_BASE_CONFIG,
         "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s", "processes": 2},

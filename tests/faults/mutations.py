@@ -13,7 +13,6 @@ import uvloop
 
 from tests.faults.campaign import create_isolated_deployment
 from tests.faults.cluster_faults import (
-    kill_shard,
     replace_disks_in_turn,
     restart_from_old_majority,
     start_server_without_controllers,
@@ -115,7 +114,7 @@ MUTATIONS = {
         'await apply(rows.filter(pa.compute.list_value_length(rows["values"]).cast(pa.bool_())).select',
     ),
     "unreported_attribute_lag": Mutation(
-        "filters", "roles/server/versions/loaded_version.py", "config.pool_max_lag", "math.inf", "sharded"
+        "filters", "roles/server/versions/loaded_version.py", "config.pool_max_lag", "math.inf"
     ),
     "ignored_directives": Mutation(
         "deleted_users", "roles/server/feed/live_feed.py", "if chunk.deletions.num_rows:", "if False:"
@@ -190,13 +189,6 @@ MUTATIONS = {
         "self._is_lagging",
         fault=partition_from_servers,
         node_groups=EACH_SERVER,
-    ),
-    "no_replication": Mutation(
-        "shard_isolation",
-        "build/stages/replication.py",
-        "Replication(True, 1.0)",
-        "Replication(False, 0.0)",
-        fault=kill_shard,
     ),
 }
 

@@ -14,7 +14,6 @@ SETTINGS = {
     "pool_window": 900,
     "history_window": None,
     "freshness_deadline": 120,
-    "is_fully_replicated": True,
     "has_replicas": True,
     "max_stall_seconds": 0,
 }

@@ -18,7 +18,7 @@ NODE_COUNTS = {"storage": 3, "servers": 3, "controllers": 1, "workers": 1}
 
 
 def record_history(directory):
-    deployment = create_isolated_deployment(directory, "sharded", NODE_COUNTS)
+    deployment = create_isolated_deployment(directory, "flag", NODE_COUNTS)
     nodes = {node.name: node for node in deployment.nodes}
     clock_faults = [(shift_clock, nodes[name]) for name in ("storage-1", "server-1", "controller-0")]
     steps = [
@@ -39,4 +39,5 @@ def test_guarantees_hold_under_host_faults(tmp_path):
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:  # Its namespaces end with the process.
         pool.submit(record_history, tmp_path).result()
     history = read_history(tmp_path / "history.jsonl.gz")
-    assert list_failures(history, check_history(history), ["failover"]) == []  # Each step affects several nodes.
+    # Each step affects several nodes, and none takes a whole shard down.
+    assert list_failures(history, check_history(history), ["failover", "shard_isolation"]) == []

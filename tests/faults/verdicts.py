@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from tests.faults import availability_checks, checker, content_checks
-from tests.faults.history import get_setting, select_successes
+from tests.faults.history import select_successes
 
 CHECKS = tuple(
     check
@@ -33,8 +33,6 @@ def check_history(history, checks=CHECKS):
 def list_failures(history, verdicts, optional_names=()):
     """Describe each check that has a violation, or that has no case although it applies and is not optional."""
     optional_names = set(optional_names)
-    if not get_setting(history, "is_fully_replicated"):
-        optional_names.add("shard_isolation")
     if not select_successes(history, "start"):
         optional_names.update(_SCENARIO_CHECK_NAMES)
     failures = []

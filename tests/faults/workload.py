@@ -446,7 +446,6 @@ async def record_workload(
 ):
     """`config` has the cluster's settings, which the history records for the checker."""
     settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy", "pool_window")}
-    settings["is_fully_replicated"] = config.serving.replicated_memory is None
     settings |= {"history_window": config.build.history_window, "freshness_deadline": dataset.FRESHNESS_DEADLINE}
     settings |= {"has_replicas": len(endpoints) >= 2 * config.serving.shards, "max_stall_seconds": max_stall_seconds}
     with gzip.open(history_path, "wb") as history_file:

@@ -43,9 +43,7 @@ class Deployment:
 def deploy(request, tmp_path):
     def create_deployment(graph=None, engine_options=None, **manifest_fields):
         graph = graph or create_catalog_graph()
-        manifest = write_graph(
-            graph, tmp_path, request.param, replicate_ids=False, **{"ranking": RANKING} | manifest_fields
-        )
+        manifest = write_graph(graph, tmp_path, request.param, **{"ranking": RANKING} | manifest_fields)
         return Deployment(LocalEngine(manifest, tmp_path, **engine_options or {}))
 
     return create_deployment

@@ -169,7 +169,8 @@ def test_request_with_every_limit_at_its_maximum(deploy):
     graph = Graph(
         items, {"reader": [(item_id, 1, 0) for item_id in items[:10_000]]}, lists, popular=dict.fromkeys(items, 1)
     )
-    graph.cluster_lists[0] = dict.fromkeys(items[-2000:], 1)
+    graph.cluster_lists[0] = dict.fromkeys(items[-1024:], 1)
+    graph.pruned_shares = dict.fromkeys(lists, 0.1)
     deployment = deploy(graph, ranking=RankingConfig(entry_budget=32768, seed_rank_limit=256, popular_weight=1))
     deployment.send_events([("reader", f"new-{number}") for number in range(11_000)])
     request = Request(

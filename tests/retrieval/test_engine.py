@@ -16,6 +16,7 @@ from coengage.retrieval import warmup
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.messages import READ_IDS, READ_LISTS
+from coengage.retrieval.neighbors import find_similar_users
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Envelope, Request
 from coengage.retrieval.shard import Shard
 from tests.support.live_events import NOW_MS, create_events
@@ -41,7 +42,7 @@ def answer_message(sharded, shard, message):
 @pytest.fixture(scope="module")
 def sharded(tmp_path_factory):
     directory = tmp_path_factory.mktemp("graph")
-    engine = LocalEngine(write_graph(generate_graph(1), directory, 4, replicate_ids=False), directory)
+    engine = LocalEngine(write_graph(generate_graph(1), directory, 4), directory)
     engine.apply_events(create_events([(user.decode(), f"new-{len(user)}") for user in USER_IDS]), NOW_MS)
     return engine
 
@@ -79,7 +80,7 @@ def test_missing_reply_never_gives_a_partial_list(sharded):
 def test_replicated_graph_needs_only_the_users_shard_and_a_small_reply(tmp_path):
     items = [f"item-{number}" for number in range(11_000)]
     graph = Graph(items, {"reader": [(item_id, 1, 0) for item_id in items[:10_000]]}, popular=dict.fromkeys(items, 1))
-    engine, reply_sizes = LocalEngine(write_graph(graph, tmp_path, 4, replicate_lists=True), tmp_path), []
+    engine, reply_sizes = LocalEngine(write_graph(graph, tmp_path, 4), tmp_path), []
     for front in engine.engines:
         for shard, message in next(front.recommend([b"reader"], get_envelope), {}).items():
             reply_sizes.append(len(finish_exchange(engine.engines[shard].answer(message))))
@@ -88,10 +89,12 @@ def test_replicated_graph_needs_only_the_users_shard_and_a_small_reply(tmp_path)
 
 @pytest.fixture(scope="module")
 def messages(sharded):
-    """Return a message of each kind that shard 1 receives for recommendations."""
+    """Return a message of each kind that shard 1 receives."""
     engine, messages = sharded.engines[1], {}
     engine.answer = lambda message: Engine.answer(engine, messages.setdefault(message, message))
     sharded.recommend([Request(user_id, exclude_items=USER_IDS) for user_id in USER_IDS], NOW_MS)
+    for user_id in USER_IDS:
+        sharded.run(find_similar_users(sharded.engines[0].shard, user_id, 20))
     del engine.answer
     return {message[0]: message for message in messages}
 

@@ -7,8 +7,7 @@ import pytest
 from coengage import Recommender
 from coengage.core.array_file import encode_arrays, map_arrays
 from coengage.core.errors import CorruptFileError
-from coengage.core.rows import NeighborLists
-from coengage.index.lists import choose_index_bits, decode_list, encode_lists
+from coengage.index import lists
 from coengage.index.validation import validate_shard
 from coengage.retrieval.local_engine import LocalEngine
 from tests.support.live_events import NOW_MS, create_events
@@ -19,9 +18,9 @@ def copy_arrays(path):
     return {name: array.copy() for name, array in map_arrays(path).items()}
 
 
-@pytest.mark.parametrize(("shard_count", "replicate_ids"), [(1, True), (3, False), (40, True)])
-def test_encoded_files_are_valid(tmp_path, shard_count, replicate_ids):
-    manifest = write_graph(generate_graph(1), tmp_path, shard_count, replicate_ids=replicate_ids)
+@pytest.mark.parametrize("shard_count", [1, 3, 40])
+def test_encoded_files_are_valid(tmp_path, shard_count):
+    manifest = write_graph(generate_graph(1), tmp_path, shard_count)
     for shard in range(shard_count):
         assert validate_shard(manifest, shard, tmp_path) is None
 
@@ -31,13 +30,13 @@ def test_encoded_files_are_valid(tmp_path, shard_count, replicate_ids):
     [
         ("common", "format_version", 0, 99, "format_version"),
         ("common", "item_boundaries", 1, 5, "item_boundaries"),
-        ("hot-lists", "hot_lists.ranks", 3, 0, "wrong ranks"),
         ("common", "popular_items", 9, 700, "popular_items"),
         ("users-0-128", "histories.data", 5, 9, "row 0 of histories"),
         ("users-0-128", "histories.data", 9, 9, "row 0 of histories"),
         ("clusters", "cluster_lists.range", 1, 5, "parts of cluster_lists"),
-        ("item-lists-0-128", "item_lists.offsets", 1, 10**9, "wrong offsets"),
-        ("item-lists-0-128", "item_lists.data", 5, 9, "row 0 of item_lists"),
+        ("item-lists-0-128", "item_lists.blocks", 1, 60_000, "row 0 of item_lists"),
+        ("item-lists-0-128", "item_lists.blocks", 3, 2000, "row 0 of item_lists"),
+        ("item-lists-0-128", "item_lists.words", 1, 700, "of item_lists"),
         ("item-ids-0-128", "item_ids.cells", 1, 9, "malformed ID"),
         ("item-ids-0-128", "item_ids.directory", 3, 10**6, "wrong directory"),
         ("users-0-128", "user_ids.codes", 0, 6, "wrong codes"),
@@ -76,38 +75,31 @@ def test_graph_saved_by_release_0_4_gives_the_same_responses():
         result = recommender.recommend(user_id)
         # The item queues, which that release lacked, have a share of the total score.
         actual_scores = np.multiply(result.scores, sum(scores.values()) / sum(result.scores))
-        assert dict(zip(result.items, actual_scores, strict=True)) == pytest.approx(scores, abs=3e-6)
+        assert dict(zip(result.items, actual_scores, strict=True)) == pytest.approx(scores, rel=1e-3, abs=3e-6)
     assert set(recommender.get_similar_items("item-3").items) == set(expected["similar_items"])
     assert recommender.get_similar_users("user-3").users == expected["similar_users"]
-
-
-@pytest.mark.parametrize("index_count", [2**24, 2**24 + 1, 2**26, 2**32 - 1])
-def test_list_entries_keep_their_indexes_and_weights(index_count):
-    indexes, weights = np.array([index_count - 1, 0, 77], np.uint32), np.array([8, 2, 0.5], np.float32)
-    table = encode_lists(NeighborLists(np.array([0, 0, 3]), indexes, weights), index_count)
-    decoded = decode_list(table["data"].data, table["offsets"][1], choose_index_bits(index_count))
-    assert (decoded[0].tolist(), decoded[1].tolist()) == (indexes.tolist(), pytest.approx(weights, rel=0.04))
 
 
 def move_rows(path, distance):
     """Insert a hole of `distance` bytes before the item lists in the file at `path`."""
     arrays = copy_arrays(path)
-    rows = arrays["item_lists.data"]
-    arrays["item_lists.offsets"] += distance
-    arrays["item_lists.data"] = np.memmap(path.with_name("hole"), np.uint8, "w+", shape=distance + len(rows))
+    rows = arrays["item_lists.words"]
+    arrays["item_lists.blocks"].view(np.uint32)[::16] += distance // 4
+    arrays["item_lists.words"] = np.memmap(path.with_name("hole"), np.uint32, "w+", shape=distance // 4 + len(rows))
     with path.open("wb") as file:
         file.writelines(encode_arrays(arrays)[:-1])
         file.seek(distance, 1)
         file.write(rows)
 
 
-@pytest.mark.parametrize(("shard_count", "replicate_ids"), [(1, True), (4, False)])
-def test_indexes_above_2_to_31_and_offsets_above_2_to_32(tmp_path, shard_count, replicate_ids):
+@pytest.mark.parametrize("shard_count", [1, 4])
+def test_indexes_above_2_to_31_and_offsets_above_2_to_32(tmp_path, monkeypatch, shard_count):
+    monkeypatch.setattr(lists, "MIN_INDEX_BITS", 32)  # The small graph then has the same weights.
     graph, first_index = generate_graph(2), 2**31 + 2**29
     small = write_graph(graph, tmp_path, build_id="small")
-    large = write_graph(graph, tmp_path, shard_count, replicate_ids=replicate_ids, first_index=first_index)
+    large = write_graph(graph, tmp_path, shard_count, first_index=first_index)
     for path in (tmp_path / "build").glob("item-lists-*"):
-        move_rows(path, 2**32 + 1)
+        move_rows(path, 2**32 + 4)
     engines = [LocalEngine(manifest, tmp_path) for manifest in (small, large)]
     events = create_events(zip(graph.histories, ["item-1"] * 10 + ["item-2"] * 20 + ["new-item"] * 30, strict=True))
     results = []

@@ -138,7 +138,7 @@ def generate_filter(generator):
 @example(seed=1, ranking=RankingConfig(fusion=create_random_network(0), entry_budget=256), event_count=1000)
 def test_filtered_responses_match_reference_while_attributes_change(tmp_path_factory, seed, ranking, event_count):
     graph, directory, generator = generate_graph(seed), tmp_path_factory.mktemp("graph"), random.Random(seed)
-    manifest = write_graph(graph, directory, 1 + seed % 2, replicate_ids=False, ranking=ranking)
+    manifest = write_graph(graph, directory, 1 + seed % 2, ranking=ranking)
     engine, reference = LocalEngine(manifest, directory), ReferenceEngine(manifest, directory)
     for events, now_ms, requests in generate_traffic(graph, seed, event_count):
         item_ids = generator.sample(graph.items + NEW_ITEMS, 720 if now_ms == NOW_MS else 200)
@@ -167,28 +167,20 @@ def test_filtered_responses_match_reference_while_attributes_change(tmp_path_fac
 
 
 @pytest.mark.parametrize("shard_count", [2, 3, 16, 40])
-def test_responses_depend_on_neither_shard_count_nor_replication(tmp_path, shard_count):
+def test_responses_do_not_depend_on_the_shard_count(tmp_path, shard_count):
     graph = generate_graph(shard_count)
     manifest = write_graph(graph, tmp_path, build_id="single")
     single, reference = LocalEngine(manifest, tmp_path), ReferenceEngine(manifest, tmp_path)
-    sharded, *others = (
-        LocalEngine(
-            write_graph(
-                graph, tmp_path, shard_count, build_id=f"{ids}-{lists}", replicate_ids=ids, replicate_lists=lists
-            ),
-            tmp_path,
-        )
-        for ids, lists in [(False, False), (True, False), (True, True)]
-    )
+    sharded = LocalEngine(write_graph(graph, tmp_path, shard_count), tmp_path)
     for events, now_ms, requests in generate_traffic(graph, shard_count, 3000 if 16 % shard_count == 0 else 0):
-        for engine in (reference, single, sharded, *others):
+        for engine in (reference, single, sharded):
             engine.apply_events(events, now_ms)
         bodies = sharded.recommend(requests, now_ms)
         for request, body in zip(requests, bodies, strict=True):  # Counts are rounded in the order of the shards.
             reference.check_response(request, body, now_ms)
-        for other in others if events else [single, *others]:
-            assert other.recommend(requests, now_ms) == bodies
-            assert other.explain(requests[-1], now_ms) == sharded.explain(requests[-1], now_ms)
+        if not events:
+            assert single.recommend(requests, now_ms) == bodies
+            assert single.explain(requests[-1], now_ms) == sharded.explain(requests[-1], now_ms)
     for item_id, user_id in zip(graph.items, graph.histories, strict=False):
         assert sharded.find_similar_items(item_id.encode(), 20) == single.find_similar_items(item_id.encode(), 20)
         assert sharded.find_similar_users(user_id.encode(), 20) == single.find_similar_users(user_id.encode(), 20)

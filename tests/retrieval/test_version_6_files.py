@@ -8,6 +8,7 @@ import pytest
 from coengage import Recommender
 from coengage.core.manifest import Manifest
 from coengage.index.validation import validate_shard
+from coengage.migrations.manifests import replicate_item_files
 from coengage.retrieval.local_engine import LocalEngine
 from tests.support.live_events import NOW_MS
 
@@ -16,7 +17,7 @@ RESPONSES = json.loads((DIRECTORY / "responses.json").read_text())
 
 
 def get_scores(ids, scores):
-    return pytest.approx(dict(zip(ids, scores, strict=False)), abs=3e-6)
+    return pytest.approx(dict(zip(ids, scores, strict=False)), rel=1e-3, abs=3e-6)  # Scales have 11 bits now.
 
 
 @pytest.mark.parametrize("is_saved_again", [False, True])
@@ -40,7 +41,7 @@ def test_saved_model_gives_the_same_responses(tmp_path, is_saved_again):
 
 
 def test_version_with_sharded_lists_and_ids_gives_the_same_responses():
-    manifest = Manifest.model_validate_json((DIRECTORY / "sharded/manifest.json").read_text())
+    manifest = replicate_item_files(Manifest.model_validate_json((DIRECTORY / "sharded/manifest.json").read_text()))
     for shard in range(manifest.shard_count):
         validate_shard(manifest, shard, DIRECTORY / "sharded")
     engine = LocalEngine(manifest, DIRECTORY / "sharded")

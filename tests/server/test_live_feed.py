@@ -108,7 +108,7 @@ class Cluster:
     def __init__(self, directory, session, stack):
         self.directory, self.session, self.stack, self.servers = directory, session, stack, []
         self.version_limit, self.live_bytes = 16 << 30, 8 << 30  # Of the servers that start later.
-        self.manifest = write_graph(GRAPH, directory, 2, replicate_ids=False)
+        self.manifest = write_graph(GRAPH, directory, 2)
         self.engine, self.event_weights = LocalEngine(self.manifest, directory), self.manifest.event_weights
 
     async def start_server(self, shard, now_ms=NOW_MS):
@@ -153,28 +153,6 @@ async def test_overlapping_chunks_are_applied_in_order(cluster):
             [Request(user_id.encode(), sources=U2I2I | U2U2I, exclude_seen=False)], NOW_MS
         )
         assert server.recommend(user_id, sources=U2I2I | U2U2I, exclude_seen=False) == json.loads(expected)
-
-
-@pytest.mark.parametrize(("method", "value"), [("choose_thread_count", 1), ("is_busy", True)])
-async def test_chunks_do_not_overlap_on_a_small_or_busy_server(cluster, method, value):
-    server = await cluster.start_server(0)
-    setattr(server.pacer, method, lambda: value)
-    await server.feed.apply_chunk(create_chunk(GRAPH.items[:9], 1))
-    assert server.read_versions == [1, 1]
-
-
-async def test_paused_feed_retries_only_after_resuming_with_the_new_version(cluster):
-    server = await cluster.start_server(0)
-    await server.feed.apply_chunk(create_chunk(GRAPH.items[:9], 1))
-    server.feed.pause()
-    completion = asyncio.create_task(server.apply_log([], 1))
-    while not server.read_versions:
-        await asyncio.sleep(0.01)
-    await asyncio.sleep(0.1)
-    assert not completion.done()
-    server.feed.resume(3)
-    await completion
-    assert server.read_versions == [1, 3]
 
 
 @pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "stalled"])

@@ -36,10 +36,10 @@ READS = [
 ]
 
 
-@pytest.fixture(scope="module", params=[False, True], ids=["sharded IDs", "replicated IDs"])
-def graph_files(tmp_path_factory, request):
+@pytest.fixture(scope="module")
+def graph_files(tmp_path_factory):
     directory = tmp_path_factory.mktemp("graph")
-    return write_graph(GRAPH, directory, shard_count=2, replicate_ids=request.param), directory
+    return write_graph(GRAPH, directory, shard_count=2), directory
 
 
 @pytest.fixture(scope="module")

@@ -18,7 +18,7 @@ from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.index import formats
 from coengage.index.formats import NO_INDEX
-from coengage.index.lists import decode_list
+from coengage.index.lists import create_coding, decode_list
 from coengage.index.shard_files import ShardFiles
 from coengage.retrieval.requests import ALL_SOURCES, FALLBACK, U2I2I, U2U2I, Request
 from tests.support.attribute_reference import ReferenceAttributes
@@ -97,13 +97,25 @@ class ReferenceGraph:
     def is_known(self, item_id):
         return self.find_node(formats.ITEM_IDS, item_id)[0] is not None
 
-    def read_list(self, table, index):
+    def _decode_list(self, table, index):
         arrays, row = self._locate_row(table, index)
-        indexes, weights = decode_list(arrays["data"].data, arrays["offsets"][row], self.files.get_index_bits(table))
+        block = arrays["blocks"].reshape(-1, 32)[row // 29]
+        start, end = block[:2].view(np.uint32) + block[2 + row % 29 :][:2]
+        coding = create_coding(self.files.get_index_count(table))
+        return decode_list(coding, arrays["words"][start:end], max(int(end - start) - 1, 0))
+
+    def read_list(self, table, index):
+        indexes, weights, _ = self._decode_list(table, index)
         return [
             (self.read_id(formats.ITEM_IDS, index), weight)
             for index, weight in zip(indexes.tolist(), weights.tolist(), strict=True)
         ]
+
+    def read_item_list(self, item_id):
+        return self.read_list(formats.ITEM_LISTS, self.find_node(formats.ITEM_IDS, item_id)[0])
+
+    def read_pruned_share(self, item_id):
+        return self._decode_list(formats.ITEM_LISTS, self.find_node(formats.ITEM_IDS, item_id)[0]).pruned_share
 
     def _read_history_row(self, user_id):
         """Return the newest time, the details, the items and the fingerprints."""
@@ -306,17 +318,29 @@ class ReferenceEngine:
                     seeds.pop()
         return seeds
 
-    def _read_seed_lists(self, seeds, budget):
+    def _select_hop_seeds(self, request, seeds):
+        """Return the neighbors among which the seeds divide the pruned shares of their weights."""
+        weights = Counter()
+        for item_id, seed_weight in seeds if request.seed_items or request.filter or request.exclude_filter else []:
+            if lost_weight := seed_weight * self.graph.read_pruned_share(item_id):
+                neighbors = normalize_entries(self.graph.read_item_list(item_id)[:64], 1e-300)
+                weights.update(dict(scale_entries(neighbors, lost_weight)))
+        total = weights.total()
+        ordered = sorted(weights.items(), key=lambda entry: -int(990_000 * entry[1] / total))
+        return ordered[: 256 if request.filter else 32]
+
+    def _read_seed_lists(self, seeds, own_count, budget):
         """Return each seed's entries within `budget`, and whether a larger budget would read more."""
-        lists = [
-            self.graph.read_list(formats.ITEM_LISTS, self.graph.find_node(formats.ITEM_IDS, item_id)[0])
-            for item_id, _ in seeds
-        ]
+        lists = [self.graph.read_item_list(item_id) for item_id, _ in seeds]
         total_weight, total_length = sum(weight for _, weight in seeds), sum(map(len, lists))
         entry_count = 1e100 if total_length <= budget == 32768 else budget
+        lengths = [
+            max(4 if row < own_count else 1, int(entry_count * seed_weight / total_weight + 0.2371))
+            for row, (_, seed_weight) in enumerate(seeds)
+        ]
         prefixes = [
-            scale_entries(neighbors[: max(4, int(entry_count * seed_weight / total_weight + 0.2371))], seed_weight)
-            for (_, seed_weight), neighbors in zip(seeds, lists, strict=True)
+            scale_entries(neighbors[:length], seed_weight)
+            for (_, seed_weight), neighbors, length in zip(seeds, lists, lengths, strict=True)
         ]
         return prefixes, sum(map(len, prefixes)) < total_length and budget < 32768
 
@@ -442,8 +466,9 @@ class ReferenceEngine:
         member_count = sum(map(len, self.attributes.list_narrowest_members(request)))
         if is_narrow := bool(request.filter) and member_count < self.manifest.item_count / 8:
             budget = min(2 * budget, 32768)
+        extended_seeds = seeds + self._select_hop_seeds(request, seeds) if request.sources & U2I2I else []
         while is_truncated:
-            lists, is_truncated = self._read_seed_lists(seeds if request.sources & U2I2I else [], budget)
+            lists, is_truncated = self._read_seed_lists(extended_seeds, len(seeds), budget)
             entries = normalize_entries([entry for prefix in lists for entry in prefix], 1e-300)
             entries = scale_entries(entries, 1 - new_share) + new_entries
             has_enough = len({item_id for item_id, _ in entries} - excluded) >= min(200, self.ranking.entry_budget // 4)

@@ -17,7 +17,6 @@ from coengage.core.slots import get_shard_slots
 from coengage.graph.aggregation import Histories
 from coengage.index import encoders
 from coengage.index.formats import CODE_COUNT, ITEM_IDS, NO_INDEX
-from coengage.index.lists import encode_lists
 
 
 @dataclass
@@ -32,7 +31,7 @@ class Graph:
     popular: dict[str, float] = field(default_factory=dict)
     user_codes: dict[str, list[int]] = field(default_factory=dict)  # Default: cluster 0.
     item_codes: dict[str, int] = field(default_factory=dict)  # Default: none.
-    hot_items: list[str] = field(default_factory=list)
+    pruned_shares: dict[str, float] = field(default_factory=dict)  # Of item lists.
     cluster_count: int = 6
     branch_count: int = 2
     event_weights: dict[str, float] = field(default_factory=lambda: EventsConfig().weights)
@@ -63,7 +62,7 @@ def generate_graph(seed, user_count=60, item_count=700):
         popular=draw_list(items, [item_count]),
         user_codes={user: generator.sample(range(6), generator.randint(1, CODE_COUNT)) for user in users},
         item_codes={item: generator.randrange(6) for item in items if generator.random() < 0.8},
-        hot_items=generator.sample(items, item_count // 10),
+        pruned_shares={item: generator.random() for item in generator.sample(items, item_count // 2)},
     )
 
 
@@ -142,8 +141,6 @@ def write_graph(
     directory,
     shard_count=1,
     *,
-    replicate_ids=True,
-    replicate_lists=False,
     build_id="build",
     first_index=0,
     **manifest_fields,
@@ -166,7 +163,7 @@ def write_graph(
 
     common = encoders.encode_common(
         user_boundaries=first_index + user_starts[boundary_slots],
-        item_boundaries=first_index + item_starts[boundary_slots],
+        item_boundaries=[first_index, item_count],
         cluster_count=graph.cluster_count,
         branch_count=graph.branch_count,
         popular=_convert_lists({0: graph.popular}, [0], item_indexes),
@@ -176,16 +173,6 @@ def write_graph(
         write("common", common),
         write("clusters", encoders.encode_cluster_lists(0, cluster_lists, item_count)),
     ]
-    if graph.hot_items:
-        hot_items = sorted(graph.hot_items, key=item_indexes.get)
-        table = encode_lists(_convert_lists(graph.item_lists, hot_items, item_indexes), item_count)
-        rows, indexes = (
-            Rows(table["offsets"], table["data"][: table["offsets"][-1]]),
-            [item_indexes[item] for item in hot_items],
-        )
-        common_files.append(
-            write("hot-lists", encoders.encode_hot_lists(range(first_index, item_count), np.array(indexes), rows))
-        )
     shard_files = [[] for _ in shard_slots]
     for files, slots in zip(shard_files, shard_slots, strict=True):
         middle_slot = (slots.start + slots.stop) // 2
@@ -198,9 +185,9 @@ def write_graph(
             ids = encoders.encode_item_ids(first_item, encode_ids(part_items), codes, counts)
             lists = _convert_lists(graph.item_lists, part_items, item_indexes)
             user_arrays = _encode_users(graph, first_user, part_users, user_indexes, item_indexes, seed_rank_limit)
-            (common_files if replicate_ids else files).append(write(f"item-ids-{start}-{stop}", ids))
-            list_file = write(f"item-lists-{start}-{stop}", encoders.encode_item_lists(first_item, lists, item_count))
-            (common_files if replicate_lists else files).append(list_file)
+            shares = np.array([graph.pruned_shares.get(item, 0) for item in part_items], np.float32)
+            list_arrays = encoders.encode_item_lists(first_item, lists, item_count, shares)
+            common_files += [write(f"item-ids-{start}-{stop}", ids), write(f"item-lists-{start}-{stop}", list_arrays)]
             files.append(write(f"users-{start}-{stop}", user_arrays))
     defaults = {
         "log_offset": 0,

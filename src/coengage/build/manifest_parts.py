@@ -1,24 +1,21 @@
 """Collects the files of a build's manifest from stages that finish in any order."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 from coengage.build.stages.lists import ShardFile
 from coengage.core.files import FileReference
 from coengage.core.manifest import GraphQuality, Manifest, ModelFiles
+from coengage.index.shard_files import compute_image_offsets
 
 
 class ManifestParts:
     def __init__(
-        self,
-        header: Manifest,
-        version_memory: int | None,
-        attribute_count: int,
-        on_partial_manifest: Callable[[Manifest], object],
+        self, header: Manifest, version_memory: int | None, on_partial_manifest: Callable[[Manifest], object]
     ) -> None:
         """`header` is the manifest without files."""
         self.shard_count, self.version_memory = header.shard_count, version_memory
-        self.attribute_count = attribute_count
         self.export_files: list[FileReference] = []
         self.models: ModelFiles | None = None
         self.header, self._on_partial_manifest = header, on_partial_manifest
@@ -30,11 +27,17 @@ class ManifestParts:
         self._serving_files[stage] = common, sharded
         self._on_partial_manifest(self._create_manifest([stage], []))
 
-    def add_item_files(self, stage: str, items: Sequence[ShardFile], is_replicated: bool) -> None:
-        if is_replicated:
-            self.add_serving_files(stage, common=[part.file for part in items])
-        else:
-            self.add_serving_files(stage, sharded=items)
+    def derive_list_budget(self) -> float:
+        """Return the bytes that the serving files so far leave for the item lists, and record the common budget."""
+        manifest = self._create_manifest(list(self._serving_files), [])
+        common_size, *shard_sizes = (
+            compute_image_offsets(files)[-1] for files in (manifest.common_files, *manifest.shard_files)
+        )
+        budgets = [] if manifest.replicated_memory is None else [manifest.replicated_memory]
+        if self.version_memory is not None:
+            budgets.append(max(self.version_memory - max(shard_sizes), 0))
+        self.header = self.header.model_copy(update={"replicated_memory": min(budgets, default=None)})
+        return min(budgets, default=math.inf) - common_size
 
     def add_quality(self, list_sample: FileReference, quality: GraphQuality) -> None:
         assert self.models is not None

@@ -1,9 +1,8 @@
 """Runs the stages of a build in order, and deletes each intermediate file after its last reader."""
 
-import math
 from collections import Counter
-from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from threadpoolctl import threadpool_limits
@@ -35,7 +34,8 @@ from coengage.build.stages.edges import (
 from coengage.build.stages.indexes import (
     combine_retained_events,
 )
-from coengage.build.stages.lists import CommonInputs, ListInputs, write_common_file, write_list_files
+from coengage.build.stages.item_lists import ItemListInputs, choose_min_priority, write_item_lists
+from coengage.build.stages.lists import CommonInputs, ListInputs, ListResult, write_common_file, write_list_files
 from coengage.build.stages.models import (
     MAX_MODEL_TASKS,
     CodebookInputs,
@@ -51,14 +51,6 @@ from coengage.build.stages.models import (
     write_residuals,
 )
 from coengage.build.stages.quality import QualityInputs, measure_quality
-from coengage.build.stages.replication import (
-    HotListInputs,
-    Replication,
-    derive_budget,
-    plan_replication,
-    sum_graph_sizes,
-    write_hot_lists,
-)
 from coengage.build.tuning.planning import HoldoutCache, plan_tuning
 from coengage.config import Config
 from coengage.config.events import get_weight_unit, list_engagement_types
@@ -89,8 +81,9 @@ STAGE_SHARES = {
     "lists": 0.03,
     "common": 0.01,
     "quality": 0.0,
-    "encode": 0.11,
+    "encode": 0.1,
     "clusters": 0.02,
+    "item-lists": 0.01,
 }
 # From this size, training runs during PageRank, and recomputes the lists of its 1.6M sampled nodes.
 MIN_EARLY_TRAINING_NODES = 8_000_000
@@ -137,32 +130,27 @@ def _train_models(executor: Executor, inputs: RecordInputs, previous: ModelFiles
     return Models(files, parent_count * branch_count, branch_count)
 
 
-def _write_common(executor: Executor, graph: ListInputs, inputs: CommonInputs, parts: ManifestParts) -> Replication:
-    """Write the files that every server holds, and add the item lists to the manifest."""
-    [common] = executor.run_stage("common", write_common_file, inputs, 1)
-    parts.add_serving_files("common", common=[common])
+def _write_common(executor: Executor, inputs: CommonInputs, parts: ManifestParts) -> None:
+    parts.add_serving_files("common", common=executor.run_stage("common", write_common_file, inputs, 1))
     executor.store.delete_files([*inputs.popular, *inputs.trends])
-    sizes, budget = sum_graph_sizes(graph, inputs.lists), parts.header.replicated_memory
-    if budget is None and parts.version_memory is not None:
-        budget = derive_budget(sizes, parts.version_memory, parts.attribute_count)
-    replication = plan_replication(sizes, common.size, math.inf if budget is None else budget)
-    parts.header = parts.header.model_copy(
-        update={"replicated_memory": budget, "replicated_list_share": min(replication.list_share, 1)}
-    )
-    parts.add_item_files(
-        "item-lists", [file for part in inputs.lists for file in part.items], replication.list_share >= 1
-    )
-    if 0 < replication.list_share < 1:
-        hot_inputs = HotListInputs(graph, inputs.lists, replication.list_share)
-        parts.add_serving_files(
-            "hot-lists", common=executor.run_stage("hot-lists", write_hot_lists, hot_inputs, len(inputs.lists))
-        )
-    return replication
 
 
-def _write_codes(
-    executor: Executor, inputs: EncodeInputs, parts: ManifestParts, replication: Future[Replication]
+def _write_item_lists(
+    executor: Executor, inputs: ItemListInputs, lists: Sequence[ListResult], parts: ManifestParts
 ) -> None:
+    """The lists get the memory that all other serving files leave, so this stage is the last."""
+    word_counts = [part.item_word_counts for part in lists]
+    inputs = inputs._replace(min_priority=choose_min_priority(inputs.plan, word_counts, parts.derive_list_budget()))
+    files, kept_counts, counts = zip(
+        *executor.run_stage("item-lists", write_item_lists, inputs, len(lists)), strict=True
+    )
+    list_share = sum(kept_counts) / sum(counts) if any(counts) else 1.0
+    parts.header = parts.header.model_copy(update={"replicated_list_share": list_share})
+    parts.add_serving_files("item-lists", common=files)
+    executor.store.delete_files(inputs.statistics)
+
+
+def _write_codes(executor: Executor, inputs: EncodeInputs, parts: ManifestParts) -> None:
     plan, models = inputs.graph.plan, inputs.models
     results = executor.run_stage("encode", encode_slots, inputs, min(plan.partition_count, SLOT_COUNT))
     executor.store.delete_files([file for files in inputs.graph.histories for file in files])
@@ -171,7 +159,7 @@ def _write_codes(
     parts.export_files += [models.files.first_level, *models.files.second_level]
     user_ids, item_ids = ([file for part in results for file in part.ids[node_type]] for node_type in NodeType)
     parts.add_serving_files("user-ids", sharded=user_ids)
-    parts.add_item_files("item-ids", item_ids, replication.result().has_item_ids)
+    parts.add_serving_files("item-ids", common=[part.file for part in item_ids])
 
     terms = [file for part in results for file in part.cluster_terms]
     boundaries = get_cluster_boundaries(terms)
@@ -207,15 +195,17 @@ def _write_outputs(
         training = training or pool.submit(_train_models, executor, RecordInputs(plan, graphs, ranks), previous_models)
 
         nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
-        statistics = [result.statistics for result in inputs.indexes]
+        item_neighbors = [rank.neighbors[NodeType.ITEM][NodeType.ITEM] for rank in ranks]
+        item_lists = ItemListInputs(plan, item_neighbors, [result.statistics for result in inputs.indexes])
         list_inputs = ListInputs(
-            plan, parts.shard_count, get_weight_unit(parts.header.event_weights), nodes, histories, ranks, statistics
+            plan, parts.shard_count, get_weight_unit(parts.header.event_weights), nodes, histories, ranks, item_lists
         )
         lists = executor.run_stage("lists", write_list_files, list_inputs, plan.partition_count)
-        parts.add_serving_files("user-lists", sharded=[file for part in lists for file in part.users])
+        user_files = [file for part in lists for file in part.users]
+        parts.add_serving_files("user-lists", sharded=user_files)
         popular, trends = zip(*((result.popular, result.trends) for result in inputs.indexes), strict=True)
-        common_inputs = CommonInputs(plan, parts.shard_count, lists, popular, trends)
-        common = pool.submit(_write_common, executor, list_inputs, common_inputs, parts)
+        common_inputs = CommonInputs(plan, parts.shard_count, user_files, popular, trends)
+        common = pool.submit(_write_common, executor, common_inputs, parts)
         item_ids = RowFiles([graph.ids for graph in graphs[NodeType.ITEM]])
         if served_sample := previous_models.list_sample if previous_models else None:
             served_sample = replace(served_sample, addresses=(*served_sample.addresses, *server_addresses))
@@ -226,9 +216,11 @@ def _write_outputs(
         executor.store.delete_files(
             [file for graph in all_graphs for file in (*graph.transitions, graph.degrees, graph.sampled_edges)]
         )
-        _write_codes(executor, EncodeInputs(list_inputs, models, RecordInputs(plan, graphs, None)), parts, common)
+        _write_codes(executor, EncodeInputs(list_inputs, models, RecordInputs(plan, graphs, None)), parts)
+        common.result()
+    _write_item_lists(executor, item_lists, lists, parts)
     parts.add_quality(list_sample, quality)
-    executor.store.delete_files(statistics + [graph.ids for graph in all_graphs])
+    executor.store.delete_files([graph.ids for graph in all_graphs])
 
 
 def build_graph(
@@ -242,7 +234,6 @@ def build_graph(
     shard_count: int,
     budget_scale: float = 1.0,
     version_memory: int | None = None,
-    attribute_count: int = 0,
     previous: Manifest | None = None,
     server_addresses: tuple[str, ...] = (),
     holdout_cache: HoldoutCache | None = None,
@@ -251,7 +242,7 @@ def build_graph(
     """Build the graph of the events in `source`. A `budget_scale` below 1 lowers the event, sampling and list budgets.
 
     `previous` is the served version, from which tuning and training start. `server_addresses` also have its sample.
-    `version_memory` is what a server has for the version's files and tables.
+    `version_memory` is what a server has for the version's files and tables. The item lists are pruned to fit it.
     `on_partial_manifest` receives each stage's serving files as soon as they exist. Any thread may call it.
     """
     if config.build.has_custom_encoder:
@@ -293,7 +284,7 @@ def build_graph(
     )
     table_bytes = estimate_table_bytes(header.user_count, header.item_count, shard_count)
     file_memory = None if version_memory is None else max(version_memory - table_bytes, 0)
-    parts = ManifestParts(header, file_memory, attribute_count, on_partial_manifest)
+    parts = ManifestParts(header, file_memory, on_partial_manifest)
     with threadpool_limits(1), ThreadPoolExecutor(1) as pool:  # A stage that ends must not lift the BLAS limit.
         replay = pool.submit(tuning_plan.finish)
         _write_outputs(executor, indexed, parts, previous.models if previous else None, server_addresses)

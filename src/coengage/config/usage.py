@@ -30,7 +30,7 @@ _READERS = {
     "serving.shards": ("controller", "server"),
     "serving.pool_max_lag": ("server", "storage"),
     "serving.stale_after": ("controller", "server"),
-    "serving.replicated_memory": ("controller",),
+    "serving.replicated_memory": _BUILDERS,
     "serving.resident_versions": ("controller",),
     "serving.pool_window": ("controller", "server", "evaluate"),
     "cluster": _ROLES,

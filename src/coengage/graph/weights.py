@@ -25,6 +25,7 @@ _MAX_OUTLIER_SHARE = 0.05
 # An item is a hub if its degree exceeds both MIN_HUB_DEGREE and HUB_SHARE of all U-I edges.
 MIN_HUB_DEGREE = 4096
 HUB_SHARE = 0.002
+_RECENT_SEED_SHARE, _RECENCY_STEP_COUNT, _MAX_RECENCY_SAMPLE_SIZE = 0.9, 16, 8192
 _MAX_DISTANCE = 256
 _MIN_FACTOR = 1e-18  # Keeps the products of factors from underflowing.
 
@@ -46,6 +47,7 @@ class ItemStatistics(NamedTuple):
 
     degrees: NDArray[np.uint32]
     paired_degrees: NDArray[np.uint32]
+    seed_rates: NDArray[np.float32]  # Estimates how often the item is a seed. Its total is that of `degrees`.
     strengths: NDArray[np.float32]
     decayed_degrees: NDArray[np.float32]
     decayed_strengths: NDArray[np.float32]
@@ -84,11 +86,21 @@ def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -
     return user_factors * np.log1p(_HEAVIEST_TYPE_UNITS * histories.strengths) * decay
 
 
+def _compute_seed_rates(times: NDArray[np.int64]) -> NDArray[np.float32]:
+    """Return each engagement's term. Its recent part halves with each tenth of the engagements that are newer."""
+    if len(times) == 0:
+        return np.zeros(0, np.float32)
+    shares = np.linspace(0, 1, _RECENCY_STEP_COUNT + 1)
+    bounds = np.quantile(times[:: len(times) // _MAX_RECENCY_SAMPLE_SIZE + 1], shares[1:-1], method="lower")
+    terms = np.exp2(10 * shares, dtype=np.float32)[np.searchsorted(bounds, times)]
+    return terms * np.float32(_RECENT_SEED_SHARE / terms.mean(dtype=np.float64)) + np.float32(1 - _RECENT_SEED_SHARE)
+
+
 def sum_item_statistics(
     items: NDArray[np.uint32], terms: ItemStatistics, decay: NDArray[np.float32], item_count: int = 0
 ) -> ItemStatistics:
     """Combine the `terms` of each item. `decay` converts each term to the reference time."""
-    indexes, columns = items.astype(np.int64), chain(terms[:3], (column * decay for column in terms[3:]))
+    indexes, columns = items.astype(np.int64), chain(terms[:4], (column * decay for column in terms[4:]))
     return ItemStatistics._make(np.bincount(indexes, column, item_count).astype(column.dtype) for column in columns)
 
 
@@ -99,7 +111,15 @@ def compute_item_statistics(
     ones, strengths = np.ones_like(is_paired), histories.strengths
     popularity = compute_popularity_terms(histories, ones)
     counts = ones.astype(np.uint32), is_paired.astype(np.uint32)
-    terms = ItemStatistics(*counts, strengths, ones, strengths, popularity, popularity * is_paired)
+    terms = ItemStatistics(
+        *counts,
+        _compute_seed_rates(histories.timestamps),
+        strengths,
+        ones,
+        strengths,
+        popularity,
+        popularity * is_paired,
+    )
     decay = compute_decay(histories.timestamps, newest_time, ranking)
     return sum_item_statistics(histories.items, terms, decay, item_count)
 

@@ -17,11 +17,10 @@ from coengage.index.formats import (
     ITEM_COUNTS_NAME,
     MAX_ITEM_COUNT,
     NO_INDEX,
-    ROW_PADDING,
     ItemCounts,
 )
 from coengage.index.histories import create_history_entries, encode_histories
-from coengage.index.lists import choose_index_bits, encode_lists
+from coengage.index.lists import encode_lists
 from coengage.jit.arrays import as_int64
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Array, Bytes, UInt8
@@ -36,23 +35,11 @@ def encode_item_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32], degr
     return _name_tables(first_index, ids.row_count, item_ids=_encode_id_table(ids, columns))
 
 
-def estimate_item_id_size(ids: Rows) -> int:
-    """Return the bytes of the cells, codes and directory that `encode_item_ids` writes."""
-    return _choose_cell_size(ids)[1] + (8 + 4 // _IDS_PER_BUCKET) * ids.row_count if ids.row_count else 0
-
-
-def encode_item_lists(first_index: int, neighbors: NeighborLists, item_count: int) -> Arrays:
-    return _name_tables(first_index, len(neighbors.offsets) - 1, item_lists=encode_lists(neighbors, item_count))
-
-
-def encode_hot_lists(indexes: range, hot_items: NDArray[np.integer], rows: Rows) -> Arrays:
-    """Encode the part for the items in `indexes`. `rows` has the encoded lists of the ascending `hot_items`."""
-    is_hot = np.zeros((len(indexes) // 32 + 1, 32), np.bool_)
-    is_hot.flat[hot_items.astype(np.int64) - indexes.start] = True
-    bits = np.packbits(is_hot, bitorder="little").view(np.uint32)
-    ranks = compute_offsets(is_hot.sum(axis=1))[:-1] << 32 | bits
-    table = {"ranks": ranks, "offsets": rows.offsets, "data": np.pad(rows.data, (0, ROW_PADDING))}
-    return _name_tables(indexes.start, len(indexes), hot_lists=table)
+def encode_item_lists(
+    first_index: int, neighbors: NeighborLists, item_count: int, pruned_shares: NDArray[np.float32] | None = None
+) -> Arrays:
+    table = encode_lists(neighbors, item_count, pruned_shares)
+    return _name_tables(first_index, len(neighbors.offsets) - 1, item_lists=table)
 
 
 def encode_item_counts(indexes: range, counts: ItemCounts) -> Arrays:
@@ -99,7 +86,7 @@ def encode_common(
     branch_count: int,
     popular: NeighborLists,
 ) -> Arrays:
-    """Encode what every server needs. The boundaries are each shard's first index, then the node count."""
+    """Encode what every server needs. Boundaries are the first index, for users of each shard, then the count."""
     users, items = np.asarray(user_boundaries, np.int64), np.asarray(item_boundaries, np.int64)
     if items[-1] > MAX_ITEM_COUNT:
         raise InvalidInputError(f"item_count must be at most {MAX_ITEM_COUNT}, got {items[-1]}")
@@ -108,7 +95,6 @@ def encode_common(
         "format_version": np.array([FORMAT_VERSION]),
         "user_boundaries": users,
         "item_boundaries": items,
-        "index_bits": np.array([choose_index_bits(items[-1]), choose_index_bits(users[-1])]),
         "cluster_shape": np.array([cluster_count, branch_count], np.int64),
         "popular_items": popular.indexes,
         "popular_weights": fused_weights / (fused_weights.sum() or 1),

@@ -3,9 +3,8 @@
 A file holds parts of one or more tables. A part covers a contiguous index range, and its arrays are named
 "<table>.<array>". Every part has `range`: its first index and its end.
 
-- A row table has int64 `offsets` into the bytes of `data`. lists.py and histories.py define its rows.
-- `hot_lists` is a row table with copies of some item lists. Each word of `ranks` describes 32 items: its low half
-  has a bit for each item with a row, and its high half is the number of earlier rows.
+- A row table has int64 `offsets` into the bytes of `data`. histories.py defines its rows.
+- lists.py defines the tables of item, user and cluster lists.
 - An ID table has fixed-width `cells`, so that reading an ID is one cache miss. A cell holds an encoded ID, or a zero
   header and the 48-bit distance to an encoded ID after the last cell. `directory` maps hash buckets to rows, and
   `shape` is (cell size, first slot, slot count). A row of `codes` has a user's clusters, or an item's cluster
@@ -23,8 +22,8 @@ from coengage.graph.trends import TREND_HALF_LIVES_MS
 
 FORMAT_VERSION = 7  # migrations/serving_files.py converts the earlier ones.
 
-TABLE_NAMES = ("item_ids", "user_ids", "item_lists", "user_lists", "histories", "cluster_lists", "hot_lists")
-ITEM_IDS, USER_IDS, ITEM_LISTS, USER_LISTS, HISTORIES, CLUSTER_LISTS, HOT_LISTS = range(len(TABLE_NAMES))
+TABLE_NAMES = ("item_ids", "user_ids", "item_lists", "user_lists", "histories", "cluster_lists")
+ITEM_IDS, USER_IDS, ITEM_LISTS, USER_LISTS, HISTORIES, CLUSTER_LISTS = range(len(TABLE_NAMES))
 ITEM_COUNTS_NAME = "item_counts"
 
 NO_INDEX = rows.NO_INDEX

@@ -79,14 +79,13 @@ class ShardFiles:
         """Return each shard's first index in `table`, then the row count."""
         if table == CLUSTER_LISTS:
             return [0, self.cluster_count]
-        return self.common[
-            "user_boundaries" if table in (USER_IDS, USER_LISTS, HISTORIES) else "item_boundaries"
-        ].tolist()
+        if table in (USER_IDS, USER_LISTS, HISTORIES):
+            return self.common["user_boundaries"].tolist()
+        return self.common["item_boundaries"][[0, -1]].tolist()  # Up to format version 6, they were each shard's.
 
-    def get_index_bits(self, table: int) -> int:
-        """Return the width of the indexes in the list entries of `table`."""
-        item_bits, user_bits = self.common["index_bits"].tolist()
-        return user_bits if table == USER_LISTS else item_bits
+    def get_index_count(self, table: int) -> int:
+        """Return the number of nodes that the entries of `table` can refer to."""
+        return self.get_boundaries(USER_LISTS)[-1] if table == USER_LISTS else self.item_count
 
 
 def compute_image_offsets(files: Sequence[FileReference]) -> list[int]:

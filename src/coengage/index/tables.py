@@ -7,17 +7,18 @@ import numpy as np
 from coengage.core.slots import SLOT_BITS, SLOT_COUNT
 from coengage.index.encoded_ids import are_ids_equal, get_encoded_size, get_slot, hash_id
 from coengage.index.formats import NO_INDEX
+from coengage.index.lists import ListCoding, create_coding, locate_list, prefetch_block
 from coengage.index.shard_files import FilePart, ShardFiles
 from coengage.jit.arrays import as_int64, as_uint16, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline, is_likely
-from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt32
-from coengage.jit.vectors import count_lanes
+from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt16, UInt32
 
 LOCAL = -1
 LOOKUP_BLOCK_LENGTH = 64  # IDs whose cache misses overlap.
 _NO_PART = -1
 _ROUTE_BITS = 11
-_ELEMENTS = {"data": UInt8, "cells": UInt8, "offsets": int, "ranks": int, "directory": UInt32, "codes": UInt32}
+_ELEMENTS = {"data": UInt8, "cells": UInt8, "offsets": int, "directory": UInt32, "codes": UInt32}
+_ELEMENTS |= {"blocks": UInt16, "words": UInt32}
 
 
 class Part(Struct):
@@ -30,7 +31,8 @@ class Part(Struct):
     cells: Bytes
     offsets: Array[int]
     data: Bytes
-    ranks: Array[int]
+    blocks: Array[UInt16]
+    words: Array[UInt32]
     directory: Array[UInt32]
     first_slot: int
     buckets_per_slot: int
@@ -44,7 +46,7 @@ class Table(Struct):
     route_shift: int
     slot_parts: Array[Int32]  # The local part with each slot's IDs, or _NO_PART.
     row_count: int
-    index_bits: int  # Of list entries.
+    coding: ListCoding  # Of a table of lists.
     is_replicated: bool
 
 
@@ -78,7 +80,7 @@ def create_table(files: ShardFiles, table: int, own_shard: int) -> Table:
         route_shift=shift,
         slot_parts=Array(Int32, slot_parts),
         row_count=boundaries[-1],
-        index_bits=files.get_index_bits(table),
+        coding=create_coding(files.get_index_count(table)),
         is_replicated=files.is_replicated(table),
     )
 
@@ -113,13 +115,16 @@ def get_row(part: Part, index: int) -> Bytes:
 
 
 @compile_inline
-def get_hot_row(part: Part, index: int) -> Bytes:
-    """Return the row of item `index` in a part of the hot lists, or no bytes."""
-    position = index - part.first_index
-    word, bit = part.ranks[position >> 5], 1 << (position & 31)
-    if word & bit == 0:
-        return part.data[:0]
-    return part.data[part.offsets[(word >> 32) + count_lanes(word & (bit - 1))] :]
+def prefetch_list(part: Part, index: int) -> None:
+    """Prefetch what `get_list` reads."""
+    prefetch_block(part.blocks, index - part.first_index)
+
+
+@compile_inline
+def get_list(part: Part, index: int) -> tuple[Array[UInt32], int]:
+    """Return the words from a list's header on, and its length."""
+    start, length = locate_list(part.blocks, index - part.first_index)
+    return part.words[start:], length
 
 
 @compile_inline

@@ -6,7 +6,6 @@ import numpy as np
 
 from coengage.core.errors import CorruptFileError
 from coengage.core.manifest import Manifest
-from coengage.core.rows import compute_offsets
 from coengage.core.slots import SLOT_COUNT, get_shard_slots
 from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, MAX_ENCODED_SIZE, get_encoded_size
 from coengage.index.formats import (
@@ -15,14 +14,13 @@ from coengage.index.formats import (
     COUNT_HALF_LIVES,
     FUSED_POPULAR_LENGTH,
     HISTORIES,
-    HOT_LISTS,
     ITEM_CODE_COLUMN,
     ITEM_IDS,
+    ITEM_LISTS,
     NO_INDEX,
     ROW_PADDING,
     TABLE_NAMES,
     USER_IDS,
-    USER_LISTS,
 )
 from coengage.index.histories import (
     HISTORY_HEADER_SIZE,
@@ -31,9 +29,9 @@ from coengage.index.histories import (
     get_history_items,
     view_history_header,
 )
-from coengage.index.lists import MAX_LIST_LENGTH, NARROW_INDEX_BITS, WIDE_INDEX_BITS, get_entry_offset, view_list_header
+from coengage.index.lists import check_lists
 from coengage.index.shard_files import FilePart, ShardFiles
-from coengage.jit.arrays import as_int64, as_uint16, as_uint32
+from coengage.jit.arrays import as_int64, as_uint16
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Array, Bytes, UInt8
 
@@ -56,12 +54,14 @@ def _require(condition: object, message: str) -> None:
 
 def _check_common(files: ShardFiles, manifest: Manifest) -> None:
     common = files.common
-    for name, node_count in (("user_boundaries", manifest.user_count), ("item_boundaries", manifest.item_count)):
-        boundaries = common[name].tolist()
-        is_complete = (len(boundaries), boundaries[0], boundaries[-1]) == (manifest.shard_count + 1, 0, node_count)
+    for name, table, part_count, node_count in (
+        ("user_boundaries", USER_IDS, manifest.shard_count, manifest.user_count),
+        ("item_boundaries", ITEM_IDS, 1, manifest.item_count),
+    ):
+        boundaries = files.get_boundaries(table)
+        is_complete = (len(boundaries), boundaries[0], boundaries[-1]) == (part_count + 1, 0, node_count)
         _require(is_complete and boundaries == sorted(boundaries), f"{name}={boundaries} for {node_count} nodes")
     _require(min(files.cluster_count, files.branch_count) >= 1, "cluster_count and branch_count must be positive")
-    _require(set(common["index_bits"].tolist()) <= {*NARROW_INDEX_BITS, WIDE_INDEX_BITS}, "index_bits is unsupported")
     items, weights = common["popular_items"], common["popular_weights"]
     _require(np.all(items < manifest.item_count), "popular_items has an index out of range")
     has_length = len(weights) == min(len(items), FUSED_POPULAR_LENGTH)
@@ -73,9 +73,7 @@ def _check_common(files: ShardFiles, manifest: Manifest) -> None:
 
 def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) -> None:
     name, parts, boundaries = TABLE_NAMES[table], files.get_parts(table), files.get_boundaries(table)
-    if table == HOT_LISTS and not parts:
-        return
-    is_replicated = table in (CLUSTER_LISTS, HOT_LISTS) or files.is_replicated(table)
+    is_replicated = table in (ITEM_IDS, ITEM_LISTS, CLUSTER_LISTS) or files.is_replicated(table)
     first_index, end_index = (0, boundaries[-1]) if is_replicated else boundaries[shard : shard + 2]
     _require(
         [part.first_index for part in parts] + [end_index] == [first_index] + [part.end_index for part in parts],
@@ -88,42 +86,19 @@ def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) 
             _require(slots.start <= first_slot < first_slot + slot_count <= slots.stop, f"{name} has wrong slots")
             slots = range(first_slot + slot_count, slots.stop)
             _check_ids(name, part, files.cluster_count)
+        elif table == HISTORIES:
+            _check_histories(name, part, manifest.item_count)
         else:
-            index_limit = manifest.user_count if table == USER_LISTS else manifest.item_count
-            _check_rows(table, part, index_limit, files.get_index_bits(table))
+            check_lists(name, part.arrays, part.end_index - part.first_index, files.get_index_count(table))
 
 
-def _check_rows(table: int, part: FilePart, index_limit: int, index_bits: int) -> None:
-    name, row_count = TABLE_NAMES[table], part.end_index - part.first_index
-    offsets, data = part.arrays["offsets"], part.arrays["data"]
-    if table == HOT_LISTS:
-        ranks = part.arrays["ranks"]
-        starts = compute_offsets(np.bitwise_count(ranks & 0xFFFFFFFF))
-        _require(len(ranks) > row_count // 32 and np.array_equal(ranks >> 32, starts[:-1]), f"{name} has wrong ranks")
-        row_count = starts[-1]
+def _check_histories(name: str, part: FilePart, index_limit: int) -> None:
+    offsets, data, row_count = part.arrays["offsets"], part.arrays["data"], part.end_index - part.first_index
     layout = (offsets.dtype.type, data.dtype.type, offsets.shape, offsets[0], offsets[-1])
     has_layout = layout == (np.int64, np.uint8, (row_count + 1,), 0, len(data) - ROW_PADDING)
     _require(has_layout and np.all(offsets[1:] > offsets[:-1]), f"{name} has wrong offsets")
-    if table == HISTORIES:
-        row = _find_invalid_history(Array(int, offsets), Array(UInt8, data), index_limit)
-    else:
-        row = _find_invalid_list(Array(int, offsets), Array(UInt8, data), index_limit, index_bits)
-    _require(row < 0, f"row {row} of {name} has a wrong length, a non-finite weight or an index >= {index_limit}")
-
-
-@compile_entry
-def _find_invalid_list(offsets: Array[int], data: Bytes, index_limit: int, index_bits: int) -> int:
-    for row in range(len(offsets) - 1):
-        header, size = view_list_header(data, offsets[row]), offsets[row + 1] - offsets[row]
-        if header.length > MAX_LIST_LENGTH or get_entry_offset(header.length, index_bits) != size:
-            return row
-        max_index = -1
-        for position in range(header.length):
-            word = as_uint32(data[offsets[row] + get_entry_offset(position, index_bits) :])[0]
-            max_index = max(max_index, word & ((1 << index_bits) - 1))
-        if max_index >= index_limit or not 0 <= header.scale < np.inf:
-            return row
-    return -1
+    row = _find_invalid_history(Array(int, offsets), Array(UInt8, data), index_limit)
+    _require(row < 0, f"row {row} of {name} has a wrong length or an index >= {index_limit}")
 
 
 @compile_entry

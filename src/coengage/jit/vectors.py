@@ -87,33 +87,6 @@ def _emit_load_halves(builder: Any, pointer: Any) -> Any:
     )
 
 
-def _emit_load_quarters(builder: Any, pointer: Any, start: int, stride: int) -> Any:
-    """Return the bytes of four 16-byte loads."""
-    pointers = (builder.gep(pointer, [_INT64(start + stride * quarter)]) for quarter in range(4))
-    quarters = [emit_load(builder, source, ir.VectorType(ir.IntType(8), 16)) for source in pointers]
-    low, high = (emit_shuffle(builder, quarters[index], range(32), quarters[index + 1]) for index in (0, 2))
-    return emit_shuffle(builder, low, range(VECTOR_SIZE), high)
-
-
-def _emit_load_packed(builder: Any, pointer: Any) -> Any:
-    """Two overlapping vectors cover the 80 bytes. LLVM splits a shuffle of an 80-byte vector into many."""
-    if has_cpu_feature("avx512vbmi"):
-        head, tail = (emit_load(builder, builder.gep(pointer, [_INT64(start)]), _BYTES) for start in (0, LANE_COUNT))
-        positions = [*range(VECTOR_SIZE), *range(2 * VECTOR_SIZE - LANE_COUNT, 2 * VECTOR_SIZE)]
-    else:  # Other CPUs shuffle bytes only within each 16.
-        head, tail = (_emit_load_quarters(builder, pointer, start, 20) for start in (0, 4))
-        offsets = [*range(16), *range(VECTOR_SIZE + 12, VECTOR_SIZE + 16)]
-        positions = [start + offset for start in range(0, VECTOR_SIZE, 16) for offset in offsets]
-    words, next_words = (
-        builder.bitcast(
-            emit_shuffle(builder, head, (positions[start + index + index // 4] for index in range(VECTOR_SIZE)), tail),
-            _LANES,
-        )
-        for start in (0, 1)
-    )
-    return cgutils.pack_array(builder, [words, builder.lshr(next_words, _LANES([24] * LANE_COUNT))])
-
-
 def define_record_store(template: bytes, positions: Sequence[int]) -> Any:
     """Return the intrinsic `store(array, index, first, second)`, which writes a record per lane.
 
@@ -167,8 +140,6 @@ load_vector = define_array_access(VECTOR, VECTOR_SIZE, emit_load)
 store_vector = define_array_access(types.void, VECTOR_SIZE, emit_store, VECTOR)
 # The low and the high halves of 16 consecutive 64-bit words.
 load_halves = define_array_access(_pair, 2 * VECTOR_SIZE, _emit_load_halves)
-# 16 consecutive records of a 32-bit word and a byte.
-load_packed = define_array_access(_pair, 5 * LANE_COUNT, _emit_load_packed)
 # The lanes `first`, `first + 1`, and so on.
 number_lanes = define_intrinsic(
     VECTOR(types.int32),

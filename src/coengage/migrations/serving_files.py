@@ -12,24 +12,18 @@ from numpy.typing import NDArray
 
 from coengage.core.array_file import Arrays
 from coengage.core.errors import CorruptFileError
-from coengage.core.rows import Rows
-from coengage.index.encoders import encode_hot_lists
 from coengage.index.formats import FORMAT_VERSION, FUSED_POPULAR_LENGTH
-from coengage.index.lists import WIDE_INDEX_BITS, decode_list
 from coengage.migrations.history_rows import VERSION_2_HISTORY_LIMIT, convert_histories, convert_version_2_histories
+from coengage.migrations.list_tables import convert_list_tables, decode_old_list
 
 FileArrays = dict[str, NDArray[Any]]
 
 
 def _convert_version_2(arrays: FileArrays, common: Arrays) -> None:
     if "popular" in arrays:
-        items, weights = decode_list(arrays.pop("popular").data, 0, WIDE_INDEX_BITS)
-        arrays |= {"popular_items": items, "popular_weights": weights[:FUSED_POPULAR_LENGTH].astype(np.float32)}
+        items, weights = decode_old_list(arrays.pop("popular"))
+        arrays |= {"popular_items": items, "popular_weights": weights[:FUSED_POPULAR_LENGTH]}
         arrays["history_limit"] = np.array([VERSION_2_HISTORY_LIMIT])
-        arrays["index_bits"] = np.array([WIDE_INDEX_BITS, WIDE_INDEX_BITS])
-        hot_items, hot_rows = arrays.pop("hot_items"), Rows(arrays.pop("hot_offsets"), arrays.pop("hot_data"))
-        order = np.argsort(hot_items)
-        arrays |= encode_hot_lists(range(arrays["item_boundaries"][-1]), hot_items[order], hot_rows.take(order))
 
 
 # In order: the format versions to which a conversion applies, and the conversion.
@@ -37,6 +31,7 @@ _CONVERSIONS: list[tuple[range, Callable[[FileArrays, Arrays], None]]] = [
     (range(2, 3), _convert_version_2),
     (range(2, 3), convert_version_2_histories),
     (range(4, 7), convert_histories),
+    (range(2, 7), convert_list_tables),
 ]
 
 

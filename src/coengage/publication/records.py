@@ -186,7 +186,6 @@ class BuildInputs:
     event_budget: int
     budget_scale: float
     version_memory: int | None
-    attribute_count: int
     served_node_counts: tuple[int, int] | None = None  # Users and items with a used event, if the summary lacks that.
     is_memory_budget: bool = False  # `event_budget` follows from `version_memory`.
 

@@ -16,6 +16,7 @@ from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.etcd.client import EtcdClient, Put, Range, RangeResult, get_prefix_end
 from coengage.etcd.membership import NodeInfo, list_nodes
+from coengage.migrations.manifests import replicate_item_files
 from coengage.publication.records import BuildInputs, PublicationState, ServerReport, Snapshot
 
 Record = TypeVar("Record")
@@ -125,7 +126,7 @@ async def read_manifest(etcd: EtcdClient, build_id: str, *, with_export_files: b
         raise UnavailableError(f"the manifest of build_id={build_id} was removed")
     serving_data = b"".join(item.value for item in items if item.key < export_prefix)
     new_addresses = await _read_new_addresses(etcd, build_id)
-    manifest = Manifest.model_validate_json(_decode_chunks(serving_data, new_addresses))
+    manifest = replicate_item_files(Manifest.model_validate_json(_decode_chunks(serving_data, new_addresses)))
     if export_data := b"".join(item.value for item in items if item.key > export_prefix):
         export_files = decode_record(_decode_chunks(export_data, new_addresses), list[FileReference])
         return manifest.model_copy(update={"export_files": export_files})

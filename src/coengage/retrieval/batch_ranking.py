@@ -3,7 +3,6 @@
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.retrieval.context import Batch, Context
-from coengage.retrieval.planning import attach_remote_lists
 from coengage.retrieval.scenario_counts import count_response
 from coengage.retrieval.scoring.ranking import rank_request
 from coengage.retrieval.sources.popular import refresh_popular
@@ -31,8 +30,6 @@ def rank_requests(context: Context, batch: Batch) -> None:
     result_count = 0
     for row in range(batch.request_count + 1):
         if row < batch.request_count:
-            if not context.graph.item_lists.is_replicated:
-                attach_remote_lists(context, batch, batch.requests[row].seeds)
             plan_sources(context, batch.requests[row])
         if row > 0:
             request = batch.requests[row - 1]

@@ -123,6 +123,7 @@ class Context(Struct):
     lookups: Array[Lookup]
     user_ids: Bytes
     seed_selector: SeedSelector
+    extended_seeds: Array[Seed]
     conditions: Conditions
     accumulator: Accumulator
     head_queue: HeadQueue

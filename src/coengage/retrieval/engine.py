@@ -20,6 +20,7 @@ from coengage.retrieval.attributes.names import check_attribute_names
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList, SourceRange
 from coengage.retrieval.graph_reads import Span
+from coengage.retrieval.hop import MAX_SEED_COUNT
 from coengage.retrieval.local_responses import LocalSteps
 from coengage.retrieval.messages import (
     MAX_MESSAGE_SIZE,
@@ -121,6 +122,7 @@ class Engine:
             lookups=shard.reader.lookups,
             user_ids=allocate_array(UInt8, MAX_BATCH_SIZE * MAX_ENCODED_SIZE + COPY_SIZE),
             seed_selector=create_seed_selector(),
+            extended_seeds=allocate_array(Seed, MAX_SEED_COUNT),
             accumulator=create_accumulator(),
             head_queue=create_head_queue(shard.live.items),
             source_ranges=allocate_array(SourceRange, len(SOURCES)),

@@ -11,7 +11,7 @@ from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX
 from coengage.jit.types import Bytes
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.messages import READ_SEEDS, Exchange, exchange_with_peers
-from coengage.retrieval.neighbors import read_new_item_queue
+from coengage.retrieval.neighbors import extend_list, read_new_item_queue
 from coengage.retrieval.requests import ALL_SOURCES, U2I2I, Envelope, Request
 from coengage.retrieval.routing import pack_requests
 
@@ -35,7 +35,9 @@ def explain(engine: Engine, request: Request, get_envelope: Callable[[], Envelop
     is_visible = ~shard.find_blocked(np.array(all_seeds, np.uint32))
     seeds, seed_weights = np.array(all_seeds, np.uint32)[is_visible], np.array(all_weights)[is_visible]
     seed_ids = yield from shard.read_ids(ITEM_IDS, seeds)
-    seed_lists = yield from shard.read_lists(ITEM_LISTS, seeds)
+    has_hop, seed_lists = request.seed_items or request.filter or request.exclude_filter, []
+    for seed, seed_list in zip(seeds.tolist(), (yield from shard.read_lists(ITEM_LISTS, seeds)), strict=True):
+        seed_lists.append((yield from extend_list(shard, seed, seed_list)) if has_hop else seed_list[:2])
     responses = yield from engine.recommend([request], lambda: get_envelope()._replace(http_head=b""))
     response = msgspec.json.decode(responses.bodies[0])
 

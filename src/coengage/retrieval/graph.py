@@ -1,6 +1,6 @@
 """The tables of one version that one server holds, as kernels receive them."""
 
-from coengage.index.formats import HOT_LISTS, ROW_PADDING, TABLE_NAMES
+from coengage.index.formats import ROW_PADDING, TABLE_NAMES
 from coengage.index.shard_files import ShardFiles
 from coengage.index.tables import Table, create_table
 from coengage.jit.memory import allocate_array
@@ -16,8 +16,6 @@ class Graph(Struct):
     user_lists: Table
     histories: Table
     cluster_lists: Table
-    hot_lists: Table
-    has_hot_lists: bool
     popular_items: Array[UInt32]
     popular_weights: Array[Float32]
     empty_row: Bytes  # A list or a history without entries.
@@ -27,7 +25,6 @@ def create_graph(files: ShardFiles, shard: int, shard_count: int) -> Graph:
     return Graph(
         shard=shard,
         shard_count=shard_count,
-        has_hot_lists=bool(files.get_parts(HOT_LISTS)),
         popular_items=Array(UInt32, files.common["popular_items"]),
         popular_weights=Array(Float32, files.common["popular_weights"]),
         empty_row=allocate_array(UInt8, 2 * ROW_PADDING),

@@ -10,7 +10,7 @@ from coengage.index.formats import (
     USER_IDS,
     USER_LISTS,
 )
-from coengage.index.lists import MAX_LIST_SIZE, get_entry_offset, view_list_header
+from coengage.index.lists import MAX_LIST_LENGTH, WORD_SIZE
 from coengage.index.tables import (
     LOCAL,
     Lookup,
@@ -20,12 +20,10 @@ from coengage.index.tables import (
     get_cell,
     get_cell_id,
     get_code,
-    get_row,
-    prefetch_offset,
+    get_list,
 )
 from coengage.jit.arrays import as_uint32, copy_elements, define_cast, fill_array, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper
-from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt32, get_size
 from coengage.live.items import is_bit_set
 from coengage.live.state import LiveState
@@ -42,7 +40,7 @@ from coengage.retrieval.messages import (
 )
 
 READ_BLOCK_LENGTH = 128  # Queries whose cache misses overlap.
-_MAX_BLOCK_SIZE = READ_BLOCK_LENGTH * max(MAX_LIST_SIZE, MAX_ENCODED_SIZE) + ROW_PADDING
+_MAX_BLOCK_SIZE = READ_BLOCK_LENGTH * max(WORD_SIZE * (2 + MAX_LIST_LENGTH), MAX_ENCODED_SIZE) + ROW_PADDING
 _NODE_SIZE = get_size(Node)
 as_nodes = define_cast(Array[Node])
 
@@ -105,19 +103,14 @@ def _write_history_counts(reader: GraphReader, indexes: Array[UInt32]) -> int:
 
 
 @compile_helper
-def _write_lists(rows: Array[Span], table: Table, indexes: Array[UInt32], target: Bytes) -> int:
-    size = 0
+def _write_lists(table: Table, indexes: Array[UInt32], target: Array[UInt32]) -> int:
+    """Write each list's length, header and entries."""
+    end = 0
     for row in range(len(indexes)):
-        prefetch_offset(find_part(table, indexes[row]), indexes[row])
-    for row in range(len(indexes)):
-        rows[row].data = get_row(find_part(table, indexes[row]), indexes[row])
-        prefetch_element(rows[row].data, 0)
-        prefetch_element(rows[row].data, CACHE_LINE_SIZE)
-    for row in range(len(indexes)):
-        row_size = get_entry_offset(view_list_header(rows[row].data, 0).length, table.index_bits)
-        copy_elements(target[size:], rows[row].data, row_size)
-        size += row_size
-    return size
+        words, length = get_list(find_part(table, indexes[row]), indexes[row])
+        copy_elements(target[end + 1 :], words, 1 + length)
+        target[end], end = length, end + 2 + length
+    return WORD_SIZE * end
 
 
 @compile_helper
@@ -135,7 +128,7 @@ def _answer_indexes(reader: GraphReader, table: Table, kind: int, omits_deleted:
         elif kind == READ_DEGREES:
             size += _write_degrees(table, block, target)
         else:
-            size += _write_lists(reader.spans, table, block, target)
+            size += _write_lists(table, block, as_uint32(target))
     return size
 
 

@@ -10,10 +10,12 @@ from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
+from coengage.index.lists import DecodedList
 from coengage.live.item_queues import MAX_QUEUE_COUNT, MAX_QUEUE_LEVEL, NEW_ITEM_FLAG, QUEUE_LENGTH
 from coengage.live.state import LiveState
 from coengage.retrieval.attributes.matching import find_permitted_rows
 from coengage.retrieval.attributes.names import check_attribute_names
+from coengage.retrieval.hop import HOP_SEED_COUNT
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Neighbors, Request, check_range
 from coengage.retrieval.shard import Shard, WeightedIndexes, read_bits
@@ -57,6 +59,18 @@ def read_new_item_queue(live: LiveState, item_id: bytes) -> WeightedIndexes:
     return _read_item_queue(live, NEW_ITEM_FLAG + id_hash % NEW_ITEM_FLAG)
 
 
+def extend_list(shard: Shard, item: int, item_list: DecodedList) -> Exchange[WeightedIndexes]:
+    """Return the list of `item`. If it is pruned, add its first neighbors' lists (see hop.py)."""
+    keys, weights, pruned_share = item_list
+    if not pruned_share:
+        return keys, weights
+    factors = pruned_share * weights[:HOP_SEED_COUNT] / weights[:HOP_SEED_COUNT].sum()
+    lists = yield from shard.read_lists(ITEM_LISTS, keys[:HOP_SEED_COUNT])
+    keys, rows = np.unique(np.concatenate([keys, *(neighbors.indexes for neighbors in lists)]), return_inverse=True)
+    terms = [weights, *(factor * neighbors.weights for factor, neighbors in zip(factors, lists, strict=True))]
+    return keys[keys != item], np.bincount(rows, np.concatenate(terms))[keys != item]
+
+
 def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Exchange[Neighbors]:
     """Return the item's list, and then the other items of its queue. `options` are fields of a Request.
 
@@ -68,7 +82,8 @@ def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT,
     if index[0] != NO_INDEX:
         if read_bits(live.items.orphaned.values, index)[0]:
             return Neighbors([], [])
-        ((keys, weights),) = yield from shard.read_lists(ITEM_LISTS, index)
+        (item_list,) = yield from shard.read_lists(ITEM_LISTS, index)
+        keys, weights = yield from extend_list(shard, index[0], item_list)
         weights = _correct_popularity(weights, (yield from shard.read_degrees(keys)), shard.manifest.ranking)
     is_new = index[0] == NO_INDEX
     live_keys, shares = read_new_item_queue(live, item_id) if is_new else _read_item_queue(live, int(index[0]))
@@ -84,7 +99,8 @@ def find_similar_users(shard: Shard, user_id: bytes, count: int) -> Exchange[Nei
     index = yield from _find_index(shard, USER_IDS, user_id, count)
     if index[0] == NO_INDEX:
         return Neighbors([], [])
-    ((indexes, weights),) = yield from shard.read_lists(USER_LISTS, index)
+    ((indexes, weights, _),) = yield from shard.read_lists(USER_LISTS, index)
+    weights = np.minimum.accumulate(weights)  # Coarse levels can round a later weight above an earlier one.
     own_id, *ids = yield from shard.read_ids(USER_IDS, np.concatenate([index, indexes]))
     rows = [row for row, neighbor_id in enumerate(ids) if own_id and neighbor_id][:count]
     return Neighbors([ids[row] for row in rows], _round_scores(weights[rows]))

@@ -1,11 +1,10 @@
 """The steps of a batch before its ranking. Each may leave messages in the outbox, whose replies the next one reads."""
 
 from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, copy_id, get_encoded_size, hash_id, measure_ids
-from coengage.index.formats import ITEM_CODE_COLUMN, ITEM_IDS, ITEM_LISTS, NO_INDEX, ROW_PADDING
-from coengage.index.lists import get_entry_offset, view_list_header
+from coengage.index.formats import ITEM_CODE_COLUMN, ITEM_IDS, NO_INDEX, ROW_PADDING
 from coengage.index.strengths import STRENGTHS
-from coengage.index.tables import LOCAL, Lookup, find_nodes, find_part, get_code, get_hot_row, get_row, prefetch_offset
-from coengage.jit.arrays import as_uint16, as_uint32, order_memory, prefetch_element
+from coengage.index.tables import Lookup, find_nodes, find_part, get_code, get_list, prefetch_list
+from coengage.jit.arrays import as_uint16, order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, UInt32, get_size
 from coengage.live.item_queues import get_queue_id
@@ -16,7 +15,6 @@ from coengage.retrieval.messages import (
     FIND_NODES,
     HEADER_SIZE,
     MAX_MESSAGE_SIZE,
-    READ_LISTS,
     Node,
     append_query,
     get_shard,
@@ -208,30 +206,15 @@ def _append_user_seeds(context: Context, request: RequestState, seeds: Array[See
 
 @compile_helper
 def _locate_lists(context: Context, seeds: Array[Seed]) -> None:
-    """Set the rows of the seeds whose lists this server holds, and request the others."""
-    graph = context.graph
     for row in range(len(seeds)):
         seed = seeds[row]
-        part = find_part(graph.item_lists, seed.key)
-        if part.shard == LOCAL:
-            seed.row = get_row(part, seed.key)
-            continue
-        seed.row = get_hot_row(find_part(graph.hot_lists, seed.key), seed.key) if graph.has_hot_lists else part.data
-        if len(seed.row) == 0:
-            as_uint32(append_query(context.outbox, part.shard, READ_LISTS, ITEM_LISTS, 4))[0] = seed.key
+        seed.words, seed.length = get_list(find_part(context.graph.item_lists, seed.key), seed.key)
 
 
 @compile_inline
-def _prefetch_offsets(context: Context, seeds: Array[Seed]) -> None:
-    graph = context.graph
+def _prefetch_lists(context: Context, seeds: Array[Seed]) -> None:
     for row in range(len(seeds)):
-        key = seeds[row].key
-        part = find_part(graph.item_lists, key)
-        if part.shard == LOCAL:
-            prefetch_offset(part, key)
-        elif graph.has_hot_lists:
-            part = find_part(graph.hot_lists, key)
-            prefetch_element(part.ranks, (key - part.first_index) >> 5)
+        prefetch_list(find_part(context.graph.item_lists, seeds[row].key), seeds[row].key)
 
 
 @compile_entry
@@ -248,19 +231,9 @@ def plan_list_reads(context: Context, batch: Batch) -> int:
                 seed_count = _append_user_seeds(context, request, free_seeds, seed_count)
             request.seeds = free_seeds[: seed_count if request.options.sources & U2I2I else 0]
             free_seeds = free_seeds[len(request.seeds) :]
-            _prefetch_offsets(context, request.seeds)
+            _prefetch_lists(context, request.seeds)
             if request.options.sources & U2I2I:
                 _choose_queue_seeds(context, request, batch.queue_seeds[2 * MAX_QUEUE_SEEDS * row :])
         if row > 0:
             _locate_lists(context, batch.requests[row - 1].seeds)
     return context.outbox.query_count
-
-
-@compile_helper
-def attach_remote_lists(context: Context, batch: Batch, seeds: Array[Seed]) -> None:
-    table = context.graph.item_lists
-    for row in range(len(seeds)):
-        if len(seeds[row].row) == 0:
-            shard = find_part(table, seeds[row].key).shard
-            length = view_list_header(take_reply_bytes(batch, shard, 0), 0).length
-            seeds[row].row = take_reply_bytes(batch, shard, get_entry_offset(length, table.index_bits))

@@ -19,7 +19,7 @@ from coengage.index.strengths import STRENGTHS
 from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
-from coengage.jit.types import Array, Bytes, Float32, Struct, UInt32
+from coengage.jit.types import Array, Float32, Struct, UInt32
 from coengage.jit.vectors import LANE_COUNT, find_last_lane
 from coengage.live.id_map import NO_POSITION, prefetch_position
 from coengage.live.state import LiveState
@@ -43,7 +43,8 @@ _MAX_INSERTION_SORT_LENGTH = 300  # Events mostly arrive in order, so larger gap
 
 
 class Seed(Struct):
-    row: Bytes  # The item's list, which is empty while it is on another shard.
+    words: Array[UInt32]  # With `length`, the item's list.
+    length: int
     key: UInt32
     weight: Float32
 

@@ -15,7 +15,7 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, decode_ids, encode_ids
 from coengage.index.formats import HISTORIES, ITEM_IDS, TABLE_NAMES
-from coengage.index.lists import decode_list, get_list_size
+from coengage.index.lists import DecodedList, decode_list
 from coengage.index.shard_files import ShardFiles
 from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.memory import allocate_array, map_huge_pages, touch_resident_pages
@@ -134,13 +134,12 @@ class Shard:
         totals = counts.reshape(shard_count, -1).sum(axis=0, dtype=np.uint32)
         return totals[:-1], bool(totals[-1] == 0)
 
-    def read_lists(self, table: int, indexes: NDArray[np.uint32]) -> Exchange[Sequence[WeightedIndexes]]:
-        lists, index_bits = {}, self.files.get_index_bits(table)
+    def read_lists(self, table: int, indexes: NDArray[np.uint32]) -> Exchange[Sequence[DecodedList]]:
+        lists, coding = {}, getattr(self.graph, TABLE_NAMES[table]).coding
         for rows, reply in (yield from self._send_indexes(READ_LISTS, table, indexes)):
-            offset = 0
+            words = np.frombuffer(reply, np.uint32)
             for row in rows.tolist():
-                lists[row] = decode_list(reply, offset, index_bits)
-                offset += get_list_size(len(lists[row][0]), index_bits)
+                lists[row], words = decode_list(coding, words[1:], int(words[0])), words[2 + words[0] :]
         return [lists[row] for row in range(len(indexes))]
 
     def _send_indexes(

@@ -134,7 +134,7 @@ def _write_id_files(
 ) -> list[ShardFile]:
     (ids, degrees), first_partition, files = nodes, partitions[0], []
     codes[degrees == 0] = NO_CODE
-    for shard, start, end in split_shards(ids, graph.shard_count):
+    for shard, start, end in split_shards(ids, graph.shard_count if node_type == NodeType.USER else 1):
         part = (
             graph.plan.get_first_index(node_type, first_partition) + start,
             slice_ids(ids, start, end),

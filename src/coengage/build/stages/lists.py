@@ -1,4 +1,4 @@
-"""The stages that write the serving files without codes. They run while the models are trained."""
+"""The stages that write the users' lists and the common file. They run while the models are trained."""
 
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
@@ -11,6 +11,7 @@ from coengage.build.executor import Store
 from coengage.build.plan import Plan
 from coengage.build.stages.edges import HistoryFiles, PageRankResult, read_histories
 from coengage.build.stages.indexes import Nodes, ScoredItems, TrendingItems
+from coengage.build.stages.item_lists import ItemListInputs, count_list_words
 from coengage.build.tables import (
     concatenate_columns,
     read_columns,
@@ -34,9 +35,7 @@ from coengage.graph.selection import select_top
 from coengage.index.encoders import (
     encode_common,
     encode_item_counts,
-    encode_item_lists,
     encode_user_lists,
-    estimate_item_id_size,
 )
 from coengage.index.formats import POPULAR_LENGTH, ItemCounts
 
@@ -50,7 +49,7 @@ class ListInputs(NamedTuple):
     nodes: Sequence[Sequence[FileReference]]  # By NodeType and partition.
     histories: Sequence[HistoryFiles]
     ranks: Sequence[PageRankResult]
-    item_statistics: Sequence[FileReference]  # Each partition's ItemStatistics.
+    item_lists: ItemListInputs
 
 
 class ShardFile(NamedTuple):
@@ -61,8 +60,7 @@ class ShardFile(NamedTuple):
 
 class ListResult(NamedTuple):
     users: list[ShardFile]
-    items: list[ShardFile]
-    item_id_size: int
+    item_word_counts: NDArray[np.uint32]  # By priority.
 
 
 def split_shards(ids: Rows, shard_count: int) -> Iterator[tuple[int, int, int]]:
@@ -99,24 +97,14 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
 
 
 def write_list_files(store: Store, inputs: ListInputs, partition: int) -> ListResult:
-    nodes = read_columns(store, inputs.nodes[NodeType.ITEM][partition], Nodes)
-    neighbors = read_lists(store, inputs.ranks[partition].neighbors[NodeType.ITEM][NodeType.ITEM])
-    budget = inputs.plan.lists
-    lengths = get_lengths(nodes.degrees, budget.min_item_neighbors, budget.max_item_neighbors, budget.min_served_items)
-    neighbors = truncate_rows(neighbors, lengths)
-    first_item, item_files = inputs.plan.get_first_index(NodeType.ITEM, partition), []
-    for shard, start, end in split_shards(nodes.ids, inputs.shard_count):
-        arrays = encode_item_lists(
-            first_item + start, slice_rows(neighbors, start, end), inputs.plan.get_node_count(NodeType.ITEM)
-        )
-        item_files.append(ShardFile(shard, end - start, store.write_arrays(f"item-lists/{partition}-{shard}", arrays)))
-    return ListResult(_write_user_lists(store, inputs, partition), item_files, estimate_item_id_size(nodes.ids))
+    word_counts = count_list_words(store, inputs.item_lists, partition)
+    return ListResult(_write_user_lists(store, inputs, partition), word_counts)
 
 
 class CommonInputs(NamedTuple):
     plan: Plan
     shard_count: int
-    lists: Sequence[ListResult]
+    user_files: Sequence[ShardFile]
     popular: Sequence[FileReference]
     trends: Sequence[FileReference]  # Each partition's TrendingItems.
 
@@ -140,12 +128,10 @@ def write_common_file(store: Store, inputs: CommonInputs, task: int) -> FileRefe
     for sender, message in enumerate(messages):
         message.items[:] += inputs.plan.get_first_index(NodeType.ITEM, sender)
     popular = concatenate_columns(messages)
-    user_files = [file for part in inputs.lists for file in part.users]
-    item_files = [file for part in inputs.lists for file in part.items]
     parent_count, branch_count = get_level_sizes(inputs.plan.get_node_count(NodeType.USER))
     arrays = encode_common(
-        user_boundaries=_get_shard_boundaries(user_files, inputs.shard_count),
-        item_boundaries=_get_shard_boundaries(item_files, inputs.shard_count),
+        user_boundaries=_get_shard_boundaries(inputs.user_files, inputs.shard_count),
+        item_boundaries=[0, inputs.plan.get_node_count(NodeType.ITEM)],
         cluster_count=parent_count * branch_count,
         branch_count=branch_count,
         popular=select_top(NeighborLists(np.array([0, len(popular.items)]), *popular), POPULAR_LENGTH),

@@ -17,21 +17,12 @@ from coengage.build.executors.remote_store import COPY_COUNT, compute_cache_limi
 from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
 from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive_user_budget, get_partition_count
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
-from coengage.build.stages.replication import (
-    BYTES_PER_ATTRIBUTE,
-    REFERENCE_BYTES_PER_ITEM,
-    GraphSizes,
-    Replication,
-    derive_budget,
-    plan_replication,
-)
 from coengage.config import Config
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.memory_division import divide_memory
 from coengage.core.slots import SLOT_COUNT
-from coengage.graph.budgets import get_list_budget
 from coengage.index.histories import HISTORY_LIMIT
-from coengage.index.lists import choose_index_bits, get_list_size
+from coengage.index.lists import WORD_SIZE
 from coengage.jit.types import UInt32, get_size
 from coengage.live.counters import ItemCounter
 from coengage.live.state import MAX_COUNTER_COUNT, UserActivity
@@ -53,6 +44,9 @@ _MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
 _POOL_ENTRY_BYTES, _MAX_POOL_ENTRIES_PER_CLUSTER = 12, 1024  # Every server has the cluster queues of all shards.
 _RECORDED_LIVE_EVENT_SIZE = 17  # Of an event's key and record, in the fitted runs.
 _PROCESS_BYTES = 250e6
+BYTES_PER_ATTRIBUTE = 8  # Per item: a 4-byte cell, and its share of the values and their lists of items.
+REFERENCE_BYTES_PER_ITEM = 6  # The exact counts of an item's live events and of their shards, for deletions.
+_LIVE_SHARE = 0.2  # Of a version's memory.
 _MAX_LIVE_TABLE_USERS = 1 << 20  # Up to this count, the users of a shard make more pages of its hash tables resident.
 
 
@@ -88,6 +82,7 @@ class Layout:
     batch_seconds: float = _DEFAULTS.serving.max_batch_delay
     event_budget: float | None = None  # Unset, these two have the cluster's defaults.
     replicated_memory: float | None = None
+    round_count: int = 0  # Of a batch's remote reads, in the recorded runs of releases that sharded the item lists.
 
 
 def load_coefficients() -> dict[str, Terms]:
@@ -175,14 +170,12 @@ class Scenario:
         return 4 * (self.event_count + self.workload.user_count) * self.has_fingerprints
 
     @cached_property
-    def replication(self) -> Replication:
-        user_count, item_count = int(self.workload.user_count), int(self.workload.item_count)
-        byte_counts = [int(self.estimate(name)) for name in ("user_list_bytes", "item_id_bytes", "item_list_bytes")]
-        byte_counts[0] += int(self.fingerprint_bytes)
-        list_length = get_list_budget(user_count + item_count).cluster_items
-        sizes = GraphSizes(self.layout.shard_count, user_count, item_count, list_length, *byte_counts)
-        default_budget = derive_budget(sizes, self.version_memory, self.workload.attribute_count)
-        return plan_replication(sizes, 0, self.layout.replicated_memory or default_budget)
+    def list_share(self) -> float:
+        """The share of the item lists that pruning keeps."""
+        item_bytes = BYTES_PER_ATTRIBUTE * self.workload.attribute_count + REFERENCE_BYTES_PER_ITEM
+        budget = (1 - _LIVE_SHARE) * self.version_memory - self.shard_user_bytes - item_bytes * self.workload.item_count
+        budget = (self.layout.replicated_memory or budget) - self.estimate("item_id_bytes")
+        return min(max(budget - self.estimate("common_bytes"), 0) / self.estimate("item_list_bytes"), 1)
 
     @property
     def shard_share(self) -> float:
@@ -190,15 +183,15 @@ class Scenario:
         return math.ceil(SLOT_COUNT / self.layout.shard_count) / SLOT_COUNT
 
     @property
-    def shard_id_bytes(self) -> float:
-        return self.estimate("item_id_bytes") * (1 if self.replication.has_item_ids else self.shard_share)
+    def shard_user_bytes(self) -> float:
+        user_bytes = self.estimate("user_list_bytes") + self.fingerprint_bytes + self.estimate("user_id_bytes")
+        return user_bytes * self.shard_share
 
     @cached_property
     def shard_bytes(self) -> float:
         """One server's files of one version."""
-        user_bytes = self.estimate("user_list_bytes") + self.fingerprint_bytes + self.estimate("user_id_bytes")
-        list_bytes = self.estimate("item_list_bytes") * min(self.replication.list_share + self.shard_share, 1)
-        return user_bytes * self.shard_share + list_bytes + self.shard_id_bytes + self.estimate("common_bytes")
+        item_bytes = self.estimate("item_list_bytes") * self.list_share + self.estimate("item_id_bytes")
+        return self.shard_user_bytes + item_bytes + self.estimate("common_bytes")
 
     @property
     def shard_event_rate(self) -> float:
@@ -304,8 +297,7 @@ def _get_graph_terms(scenario: Scenario) -> Terms:
 def _get_item_list_terms(scenario: Scenario) -> Terms:
     """A list's length grows with the square root of its item's degree."""
     item_count = scenario.workload.item_count
-    entry_size = get_list_size(1, bits := choose_index_bits(int(item_count))) - get_list_size(0, bits)
-    return {"items": item_count * entry_size, "root_degrees": math.sqrt(item_count * scenario.event_count) * entry_size}
+    return {"items": item_count * WORD_SIZE, "root_degrees": math.sqrt(item_count * scenario.event_count) * WORD_SIZE}
 
 
 def _get_merge_terms(scenario: Scenario) -> Terms:
@@ -325,8 +317,7 @@ def _get_request_terms(scenario: Scenario) -> Terms:
     layout, request_rate = scenario.layout, scenario.workload.requests_per_second
     process_count, remote_share = layout.server_count * layout.process_count, 1 - 1 / layout.shard_count
     batch_rate = min(process_count / layout.batch_seconds, request_rate)
-    round_count = (scenario.replication.list_share < 1) + (not scenario.replication.has_item_ids)
-    message_rate = batch_rate * (round_count + (not scenario.workload.routes_by_user)) * (layout.shard_count - 1)
+    message_rate = batch_rate * (layout.round_count + (not scenario.workload.routes_by_user)) * (layout.shard_count - 1)
     return {
         "requests": request_rate,
         "remote_requests": request_rate * remote_share * (message_rate > 0),
@@ -373,7 +364,7 @@ def _get_parallel_terms(scenario: Scenario) -> Terms:
 
 def _get_publication_terms(scenario: Scenario) -> Terms:
     """Servers download the lists during the build, and the IDs after it. Then they copy and validate all files."""
-    download_seconds = scenario.shard_id_bytes / scenario.machine.network_bytes_per_second
+    download_seconds = scenario.estimate("item_id_bytes") / scenario.machine.network_bytes_per_second
     return {"switches": 1, "shard_bytes": scenario.shard_bytes, "download_seconds": download_seconds}
 
 

@@ -117,7 +117,7 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         round(workload.history_event_count),
         round(scenario.event_budget),
         scenario.event_count / workload.history_event_count,
-        min(scenario.replication.list_share, 1),
+        scenario.list_share,
         round(scenario.server_memory_bytes),
         round(scenario.worker_memory_bytes),
         round(scenario.serving_cores, 2),

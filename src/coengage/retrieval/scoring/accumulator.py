@@ -9,12 +9,12 @@ import itertools
 import numpy as np
 
 from coengage.index.formats import NO_INDEX
-from coengage.index.lists import load_entries, view_list_header
+from coengage.index.lists import ListCoding, get_curve, get_scale, load_entries
 from coengage.jit.arrays import as_bytes, as_uint16, copy_elements, fill_array
 from coengage.jit.intrinsics import compile_helper, compile_inline, is_likely
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.memory import map_huge_pages
-from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt8, UInt16, UInt32, get_size
+from coengage.jit.types import Array, Float32, Int32, Struct, UInt8, UInt16, UInt32, get_size
 from coengage.jit.vectors import (
     LANE_COUNT,
     count_lanes,
@@ -27,7 +27,7 @@ from coengage.jit.vectors import (
 
 POSITION_COUNT = 1 << 16  # A position is stored in 16 bits.
 MAX_ENTRIES = POSITION_COUNT - 2 * LANE_COUNT
-MAX_FACTOR = 16384.0  # Keeps a list entry's value below 2**30.
+MAX_LIST_VALUE = float(1 << 30)
 _FIRST_PROBE_MASK = 0x1FF  # A typical request touches only these few collision buckets.
 
 
@@ -70,19 +70,15 @@ def reset_accumulator(accumulator: Accumulator) -> None:
 
 
 @compile_inline
-def stage_list(accumulator: Accumulator, row: Bytes, index_bits: int, max_length: int, weight: float) -> None:
-    """Append a prefix of a list, with its weights times `weight` as values."""
-    header, keys, values = (
-        view_list_header(row, 0),
-        accumulator.keys[accumulator.end :],
-        accumulator.values[accumulator.end :],
-    )
-    length, factor, position = min(max_length, header.length), weight * header.scale, 0
+def stage_list(accumulator: Accumulator, coding: ListCoding, words: Array[UInt32], length: int, weight: float) -> None:
+    """Append the first `length` entries of a list, with their weights times `weight` as values."""
+    keys, values = accumulator.keys[accumulator.end :], accumulator.values[accumulator.end :]
+    curve, factor, position = get_curve(coding, words[0]), weight * coding.unit * get_scale(words), 0
     accumulator.end += length
     while position < length:
-        indexes, levels = load_entries(row, position, index_bits)
+        indexes, list_values = load_entries(coding, words, curve, position)
         store_vector(keys, position, indexes)
-        store_vector(values, position, scale_lanes(levels * levels, factor))
+        store_vector(values, position, scale_lanes(list_values, factor))
         position += LANE_COUNT
 
 

@@ -31,7 +31,6 @@ from coengage.log.archive.checkpoint import load_checkpoint
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
 from coengage.log.maintenance.merge_space import wait_for_merge_space
-from coengage.log.metadata.attribute_names import read_names
 from coengage.log.read.cut import LogCut, open_cut, read_newest_offset
 from coengage.publication.progress import EMPTY_LOG_CAUSE, INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import (
@@ -353,7 +352,6 @@ class BuildRunner:
             event_budget=event_budget,
             budget_scale=budget.scale,
             version_memory=self._choose_version_memory(await read_members(self._etcd)),
-            attribute_count=len((await read_names(self._etcd)).value.names),
             served_node_counts=served_node_counts,
             is_memory_budget=event_budget == memory_budget,
         )
@@ -562,7 +560,6 @@ class BuildRunner:
             shard_count=self._config.serving.shards,
             budget_scale=inputs.budget_scale,
             version_memory=inputs.version_memory,
-            attribute_count=inputs.attribute_count,
             previous=await read_manifest(self._etcd, previous_id, with_export_files=False) if previous_id else None,
             server_addresses=tuple(node.address for node in await list_nodes(self._etcd, "server")),
             holdout_cache=holdout_cache,

@@ -271,10 +271,11 @@ class HeldVersions:
         return is_target and current is not None and held.half_count == current.half_count == 1
 
     def _find_peers(self, graph: GraphSummary, shard: int) -> list[str]:
-        """Return the addresses of the other servers that may have the files of `shard`."""
+        """Return the addresses of the other servers that may have files of `graph`, first those of `shard`."""
         records = [record for record in self._snapshot.publication.get_records() if record.graph == graph]
-        return [
-            report.address
+        peers = [
+            (all(record.assignments.get(name) != shard for record in records), report.address)
             for name, report in self._snapshot.get_servers().items()
-            if name != self._name and any(record.assignments.get(name) == shard for record in records)
+            if name != self._name and any(name in record.assignments for record in records)
         ]
+        return [address for _, address in sorted(peers, key=lambda peer: peer[0])]
