@@ -17,6 +17,7 @@ from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.log.format.segment import Segment
 from coengage.log.metadata.epoch import Epoch
 from coengage.log.tail.poller import Poll
+from coengage.transport.long_requests import HEARTBEAT_INTERVAL
 from coengage.transport.peer_session import create_peer_session
 
 APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
@@ -26,7 +27,7 @@ APPEND_PATH, TAIL_PATH = "/v2/log/appends", "/v2/log/tail"
 SPREAD_BYTE_RATE, _REGROUP_DELAY = 32e6, 10.0
 _SPREAD_MESSAGE_BYTES = 500_000  # A larger request gains little from a shared commit, so it is spread at any rate.
 # A relay sends empty messages while it works, so that an etcd election doesn't make all servers fail over.
-HEARTBEAT_INTERVAL, _SILENCE_TIMEOUT = 0.25, 0.45
+_SILENCE_TIMEOUT = 1.8 * HEARTBEAT_INTERVAL
 # The timeout after a failover is longer: the next relay is probably slow only because it has gained servers.
 _SECOND_SILENCE_TIMEOUT = 1.5
 _ATTEMPT_TIMEOUT = 4.5  # Per relay. It exceeds the relay's etcd timeout, so that a refusal arrives with its cause.

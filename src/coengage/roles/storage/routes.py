@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 import msgspec
@@ -10,12 +10,11 @@ from aiohttp import web
 
 from coengage.config import Config
 from coengage.core.errors import CoengageError
-from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
 from coengage.log.format.segment import Segment
 from coengage.log.maintenance.merge import MergeRequest, load_merge_kernels
-from coengage.log.maintenance.merge_client import MERGE_HEARTBEAT, MERGE_PATH, VERIFICATION_PATH
-from coengage.log.relay.channel import APPEND_PATH, HEARTBEAT_INTERVAL, TAIL_PATH, AppendRequest, TailRequest
+from coengage.log.maintenance.merge_client import MERGE_PATH, VERIFICATION_PATH
+from coengage.log.relay.channel import APPEND_PATH, TAIL_PATH, AppendRequest, TailRequest
 from coengage.log.relay.service import AppendRelay, TailRelay
 from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.quorum import QuorumUploader
@@ -23,10 +22,10 @@ from coengage.roles.storage.local_files import StorageFileClient
 from coengage.roles.storage.merge_service import MergeService
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.service import FileService
+from coengage.transport.long_requests import create_long_route, run_with_heartbeats
 from coengage.transport.send_window import ByteRate
 
 Request = TypeVar("Request")
-Result = TypeVar("Result")
 
 
 def add_log_routes(
@@ -42,45 +41,13 @@ def add_log_routes(
     )
     service.application.add_routes(
         [
-            _create_maintenance_route(MERGE_PATH, MergeRequest, merges.run_merge),
-            _create_maintenance_route(VERIFICATION_PATH, list[Segment], merges.verify_segments),
+            create_long_route(MERGE_PATH, MergeRequest, merges.run_merge),
+            create_long_route(VERIFICATION_PATH, list[Segment], merges.verify_segments),
             merges.archive.running_writes.route,
             _create_relay_route(APPEND_PATH, AppendRequest, append_relay.handle_request, service.priority_traffic),
             _create_relay_route(TAIL_PATH, TailRequest, tail_relay.handle_request, service.priority_traffic),
         ]
     )
-
-
-async def _run_with_heartbeats(
-    work: Coroutine[Any, Any, Result], send_heartbeat: Callable[[], Awaitable[None]]
-) -> Result:
-    task = asyncio.create_task(work)
-    try:
-        while not (await asyncio.wait([task], timeout=HEARTBEAT_INTERVAL))[0]:
-            await send_heartbeat()
-        return task.result()
-    finally:
-        await cancel_tasks(task)
-
-
-def _create_maintenance_route(
-    path: str, request_type: type[Request], handle_request: Callable[[Request], Awaitable[object]]
-) -> web.RouteDef:
-    async def compute_result(request: Request) -> object:
-        try:
-            return await handle_request(request)
-        except (CoengageError, OSError) as error:
-            return str(error)
-
-    async def handle_post(http_request: web.Request) -> web.StreamResponse:
-        request, response = msgspec.msgpack.decode(await http_request.read(), type=request_type), web.StreamResponse()
-        with contextlib.suppress(ConnectionError):
-            await response.prepare(http_request)
-            result = await _run_with_heartbeats(compute_result(request), lambda: response.write(MERGE_HEARTBEAT))
-            await response.write(msgspec.msgpack.encode(result))
-        return response
-
-    return web.post(path, handle_post)
 
 
 def _create_relay_route(
@@ -102,7 +69,7 @@ def _create_relay_route(
         with contextlib.suppress(OSError):  # The connection closes, and the server asks the next relay.
             await socket.prepare(http_request)
             async for message in socket:
-                data = await _run_with_heartbeats(answer_message(message.data), lambda: socket.send_bytes(b""))
+                data = await run_with_heartbeats(answer_message(message.data), lambda: socket.send_bytes(b""))
                 traffic.record_bytes(len(message.data) + len(data))
                 await socket.send_bytes(data)
         return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.
