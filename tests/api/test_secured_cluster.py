@@ -127,7 +127,7 @@ def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path)
         include-name = ["POST /v1/retractions", "POST /v1/items"]
         checks.positive_data_acceptance.expected-statuses = [200, 400]
         [[operations]]
-        include-name = "POST /v1/recover"
+        include-name = ["POST /v1/recover", "POST /v1/imports"]
         checks.positive_data_acceptance.expected-statuses = [400, 409]
         [[operations]]
         include-name = "POST /v1/nodes/remove"  # It refuses the name of a running node.

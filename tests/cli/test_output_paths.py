@@ -55,6 +55,16 @@ def test_outputs_are_uploaded_to_s3(cluster, working_directory, get_s3_url):  # 
     assert not any(working_directory.iterdir())
 
 
+def test_parts_of_a_generated_log_share_an_s3_directory(working_directory, get_s3_url):  # noqa: F811
+    def generate_part(index):
+        return run_cli("generate", "--output-directory", get_s3_url("log"), "--nodes=126000", "--part", index, 2)
+
+    assert [generate_part(index).returncode for index in (2, 1)] == [0, 0]
+    assert "already holds a generated log" in generate_part(1).stderr
+    assert len(read_s3_table(get_s3_url("log"))["user_id"].unique()) == round(0.31 * 126_000)
+    assert not any(working_directory.iterdir())
+
+
 def test_failed_upload_leaves_no_part_of_a_table(get_s3_url):  # noqa: F811
     with pytest.raises(OSError), stage_output(get_s3_url("export")) as directory:
         (directory / "a.parquet").write_text("a")

@@ -90,8 +90,11 @@ class RecordedLog:
     async def append_events(self, row_count, *, backfill=False, writer=None, **options):
         events = self.generate_events(row_count, **options)
         offset = await (writer or self.writer).append_events(events, backfill=backfill)
-        self._rows += [(*event.values(), offset, backfill) for event in events.to_pylist()]
+        self.record_events(events, offset, backfill)
         return offset
+
+    def record_events(self, events, offset, backfill):
+        self._rows += [(*event.values(), offset, backfill) for event in events.to_pylist()]
 
     async def delete_user(self, user_id):
         self._deletion_offsets[user_id] = await self.writer.append_deletions([user_id])

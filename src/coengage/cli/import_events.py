@@ -7,6 +7,7 @@ from collections.abc import Callable
 import click
 from msgspec.structs import asdict
 
+from coengage.cli.import_on_workers import follow_import, start_import
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json
 from coengage.cli.read_options import pass_read_options, print_columns, print_skipped_rows
@@ -20,18 +21,24 @@ LOG_INTERVAL_SECONDS = 10
 
 @click.command()
 @click.argument("paths", metavar="PATH...", nargs=-1, required=True)
+@click.option("--on-workers", is_flag=True, help="Have the workers read the files, and write them to log.archive.")
 @pass_read_options
 @pass_client
 @json_option
-def command(paths: tuple[str, ...], read_options: ReadOptions, client: Client, as_json: bool) -> None:
+def command(paths: tuple[str, ...], on_workers: bool, read_options: ReadOptions, client: Client, as_json: bool) -> None:
     """Save events from Parquet, CSV, TSV, JSON or spreadsheet files, as backfill.
 
     A PATH is a file (which may be compressed), a directory, a glob pattern or an s3:// URL. Only the user and item
     columns are required. Importing a file again adds nothing, so an interrupted import can be run again.
     """
-    send_events = functools.partial(client.send_events, paths, backfill=True, **vars(read_options))
-    # Not the first acknowledged offset, because an attempt whose response is lost can save a copy before it.
-    first_offset = client.get_status()["newest_offset"] + 1
+    send_events: Callable[..., ImportResult]
+    if on_workers:
+        status = start_import(client, paths, read_options)
+        send_events, first_offset = functools.partial(follow_import, client, status.import_id), status.first_offset
+    else:
+        send_events = functools.partial(client.send_events, paths, backfill=True, **vars(read_options))
+        # Not the first acknowledged offset, because an attempt whose response is lost can save a copy before it.
+        first_offset = client.get_status()["newest_offset"] + 1
     run_import(send_events, "events", print_columns, as_json, first_offset)
 
 

@@ -17,6 +17,7 @@ from coengage.etcd.client import Compare, Delete, EtcdClient, Operation
 from coengage.log.archive.bundle import (
     MAX_BUNDLE_INPUTS,
     MAX_BUNDLE_SPAN_MS,
+    expand_bundles,
     generate_directory_name,
     generate_segment_name,
     get_directory,
@@ -28,6 +29,7 @@ from coengage.log.archive.bundle import (
 from coengage.log.archive.checkpoint import Checkpoint, generate_checkpoint_name, write_checkpoint
 from coengage.log.archive.claim import ArchiveClaim
 from coengage.log.archive.garbage import ArchiveCollector
+from coengage.log.archive.import_marks import read_import_marks
 from coengage.log.archive.relocation import clean_old_locations, record_location
 from coengage.log.archive.state import ArchiveState, read_archive_state
 from coengage.log.archive.store import Archive
@@ -80,6 +82,7 @@ class Archiver:
         self._retention = Retention(config, etcd, leader_condition, clock, read_aggregates)
         self._collector = ArchiveCollector(config, self._archive, etcd, leader_condition, self._damage)
         self.last_error: str | None = None  # Of the last `maintain_archive`.
+        self.import_directories: set[str] = set()  # Those that this leader's import may still commit.
 
     def get_status(self, catalog: Catalog) -> ArchiveStatus:
         errors = self.last_error, *self._collector.problems.values(), self._damage.scrub_error, self._relocation_error
@@ -103,6 +106,7 @@ class Archiver:
                 errors += [
                     await _capture_error(self._add_bundle(catalog, addresses, retained_offset)),
                     await _capture_error(self._continue_erasure(catalog, addresses)),
+                    await _capture_error(self._settle_imports(addresses)),
                     await _capture_error(self._give_up_segments(catalog, addresses)),
                     await _capture_error(self._expire_bundles(catalog, addresses, retained_offset)),
                     await _capture_error(self._maintain_checkpoint()) or self._checkpoint_error,
@@ -120,6 +124,11 @@ class Archiver:
             return True
         state = await read_archive_state(self._etcd)
         return bool(state.location or state.old_locations or state.checkpoint or state.dirty_directories)
+
+    async def check_claim(self) -> None:
+        """Raise UnavailableError unless this cluster may change the archive."""
+        await self._archive.check_owner(await self._etcd.read_cluster_id())
+        await self._claim.check_claim()
 
     async def _clean_old_locations(self) -> None:
         state = await read_archive_state(self._etcd, self._leader_condition)
@@ -158,18 +167,18 @@ class Archiver:
 
         if not (covered := list(itertools.takewhile(is_covered, catalog.event_segments))):
             return
+        covered, *later_runs = catalog.split_at_bundles(covered)
         # More events may never come, above all while full disks refuse them.
         is_old = now_ms - covered[0].acknowledged_at > MAX_BUNDLE_SPAN_MS
         min_free_bytes = max(sum(segment.size for segment in covered), MAX_MERGED_BYTES)
-        is_due = is_old or await read_min_free_bytes(self._config, addresses) < min_free_bytes
+        is_due = is_old or bool(later_runs) or await read_min_free_bytes(self._config, addresses) < min_free_bytes
         if not (inputs := plan_bundle(covered, catalog.bundles, is_due=is_due)):
             return
         directory = generate_directory_name(inputs[0].first_offset)
         state = await self._mark_directory(directory, catalog.revision)
         try:
-            segments = await self._write_segments(
-                state, directory, addresses, list(split_runs(inputs, MAX_MERGED_BYTES))
-            )
+            runs = list(split_runs(inputs, MAX_MERGED_BYTES))
+            segments = list((await self._write_segments(state, directory, addresses, runs)).values())
         except UnavailableError as error:
             if set(inputs) <= set((await read_catalog(self._etcd)).segments):
                 raise
@@ -189,7 +198,7 @@ class Archiver:
             return
         damaged_names = {name for name in self._damage.segments if name.startswith(f"{get_directory(bundle)}/")}
         if bundle.name not in damaged_names:
-            segments = await read_index(self._archive, bundle.name)
+            segments = await expand_bundles(self._archive, [bundle])
             inputs = Window(erasure.cursor).select_segments(segments)
             inputs = [segment for segment in inputs if segment.name not in damaged_names]
             await self._rewrite_bundle(catalog, addresses, bundle, inputs, erasure)
@@ -197,6 +206,32 @@ class Archiver:
         advanced = msgspec.structs.replace(erasure, cursor=bundle.last_offset, has_skipped=has_skipped)
         is_same_pass = Compare(ERASURE_KEY, "mod_revision", "==", item.mod_revision)
         await self._etcd.txn([self._leader_condition, is_same_pass], [encode_erasure_state(advanced)], idempotent=True)
+
+    async def _settle_imports(self, addresses: Sequence[str]) -> None:
+        """Pass the directories that imports have left to the collector. Erase deleted users from at most one bundle.
+
+        A worker applies the deletions that precede the directory's mark, and erasure passes those after the commit.
+        """
+        marks = [mark for mark in await read_import_marks(self._etcd) if mark.directory not in self.import_directories]
+        if not marks:
+            return
+        catalog = await read_catalog(self._etcd)
+        bundles = {get_directory(bundle): bundle for bundle in catalog.bundles}
+        damaged_directories = {name.partition("/")[0] for name in self._damage.segments}
+        unpurged_marks = [
+            mark
+            for mark in marks
+            if mark.directory in bundles
+            for segment in Window(mark.create_revision).select_segments(catalog.deletion_segments)[:1]
+            if segment.first_offset < mark.mod_revision
+        ]
+        if settled_marks := [*set(marks).difference(unpurged_marks)][:MAX_BUNDLE_INPUTS]:
+            await (await read_archive_state(self._etcd, self._leader_condition)).take_import_marks(settled_marks)
+        for mark in [mark for mark in unpurged_marks if mark.directory not in damaged_directories][:1]:
+            segments = await expand_bundles(self._archive, [bundle := bundles[mark.directory]])
+            rule = ErasureState(purged_offset=mark.create_revision, target_offset=bundle.first_offset)
+            await self._rewrite_bundle(catalog, addresses, bundle, segments, rule)
+            await (await read_archive_state(self._etcd, self._leader_condition)).take_import_marks([mark])
 
     async def _rewrite_bundle(
         self,
@@ -207,13 +242,13 @@ class Archiver:
         rule: MergeRequest | ErasureState,
     ) -> None:
         """Replace those `inputs` of `bundle` that `rule` changes."""
-        segments = {segment.first_offset: segment for segment in await read_index(self._archive, bundle.name)}
+        segments = await expand_bundles(self._archive, [bundle])
         state = await self._mark_directory(directory := get_directory(bundle), catalog.revision)
         if outputs := await self._write_segments(state, directory, addresses, [[segment] for segment in inputs], rule):
-            for output in outputs:
-                del segments[output.first_offset]
-            loss = encode_loss(inputs[0], outputs) if isinstance(rule, MergeRequest) and rule.skip_damaged else []
-            await self._commit_segments(state, addresses, outputs, [bundle], list(segments.values()), loss)
+            written = list(outputs.values())
+            unchanged = [segment for segment in segments if segment.name not in outputs]
+            loss = encode_loss(inputs[0], written) if isinstance(rule, MergeRequest) and rule.skip_damaged else []
+            await self._commit_segments(state, addresses, written, [bundle], unchanged, loss)
 
     async def _give_up_segments(self, catalog: Catalog, addresses: Sequence[str]) -> None:
         """Execute one request of `coengage recover --without-segment` per bundle."""
@@ -222,7 +257,7 @@ class Archiver:
             if not (name := names.get(directory := get_directory(bundle))):
                 continue
             try:
-                segments = await read_index(self._archive, bundle.name)
+                segments = await expand_bundles(self._archive, [bundle])
             except CopyError:
                 if name != bundle.name:
                     raise
@@ -243,7 +278,7 @@ class Archiver:
             state.mark_directories(directories, catalog.revision)
             await state.commit_changes([Delete(f"{BUNDLES_PREFIX}{name}/", prefix=True) for name in directories])
         elif window and catalog.bundles and self._retention.is_trim_due():
-            segments = await read_index(self._archive, catalog.bundles[0].name)
+            segments = await expand_bundles(self._archive, catalog.bundles[:1])
             inputs = select_expired_segments(window, segments) + window.select_segments(segments)[:1]
             inputs = [segment for segment in inputs if segment.row_count and segment.name not in self._damage.segments]
             rule = MergeRequest("", [], [], retained_window=window)
@@ -293,24 +328,27 @@ class Archiver:
         addresses: Sequence[str],
         runs: list[list[Segment]],
         rule: MergeRequest | ErasureState = _COPY_REQUEST,
-    ) -> list[Segment]:
-        """Merge each run into `directory`. `rule` is an erasure pass, or a request without name and inputs."""
+    ) -> dict[str, Segment]:
+        """Merge each run into `directory`, and return the outputs by the name of their first input.
+
+        `rule` is an erasure pass, or a request without name and inputs.
+        """
 
         async def merge_run(address: str, run: list[Segment]) -> None:
             name = generate_segment_name(directory, state.revision)
             request = msgspec.structs.replace(template, name=name, inputs=run)
             with self._damage.suspect_failures(run):
                 if output := await request_merge(self._config, address, request):
-                    outputs.append(output)
+                    outputs[run[0].name] = output
 
-        outputs: list[Segment] = []
+        outputs: dict[str, Segment] = {}
         pending_runs = deque(runs)
         while pending_count := len(pending_runs):  # Repeats while runs succeed, with the current deletion segments.
             template = await self._create_purge_request(rule) if isinstance(rule, ErasureState) else rule
             error = await distribute_runs(self._etcd, pending_runs, addresses, merge_run)
             if len(pending_runs) == pending_count:
                 raise error or UnavailableError("no storage node answers")
-        return sorted(outputs, key=lambda segment: segment.first_offset)
+        return outputs
 
     async def _create_purge_request(self, erasure: ErasureState) -> MergeRequest:
         """Return a request without name and inputs."""
@@ -333,18 +371,22 @@ class Archiver:
         """Commit the bundle of `outputs` and `unchanged`, once a storage majority has read its new files."""
         segments = sorted([*outputs, *unchanged], key=lambda segment: segment.first_offset)
         bundle = await write_index(self._archive, segments, state.revision)
-        if names := list_missing_names(outputs, await self._archive.list_files(get_directory(bundle))):
-            raise UnavailableError(
-                f"the controller does not see {names[0]}, which a storage node wrote to log.archive: "
-                "every node must reach the same directory or bucket"
-            )
-        for names in await verify_on_nodes(self._config, addresses, [bundle, *outputs], self._config.cluster.majority):
-            if names:
-                raise UnavailableError(
-                    f"a storage node finds no intact {names[0]} in log.archive: "
-                    "every node must reach the same directory or bucket"
-                )
+        await check_visibility(self._config, self._archive, addresses, outputs, [bundle, *outputs])
         await state.commit_bundle(bundle, replaced, operations)
+
+
+async def check_visibility(
+    config: Config, archive: Archive, addresses: Sequence[str], listed: list[Segment], verified: list[Segment]
+) -> None:
+    """Raise UnavailableError unless this node lists the `listed` files, and a storage majority reads the `verified`."""
+    advice = "every node must reach the same directory or bucket"
+    if names := list_missing_names(listed, await archive.list_files(get_directory(listed[0]))):
+        raise UnavailableError(
+            f"the controller does not see {names[0]}, which another node wrote to log.archive: {advice}"
+        )
+    for names in await verify_on_nodes(config, addresses, verified, config.cluster.majority):
+        if names:
+            raise UnavailableError(f"a storage node finds no intact {names[0]} in log.archive: {advice}")
 
 
 async def _capture_error(step: Awaitable[None]) -> str | None:

@@ -2,6 +2,7 @@
 
 etcd stores one `Segment` per bundle, which has the index file's name and checksum, and the totals of the segments.
 A bundle's offsets and directory never change. An erasure replaces some of its segments, and its index file.
+The first index of an imported bundle precedes its commit, so its segments take their offset and time from the bundle.
 """
 
 import secrets
@@ -27,7 +28,7 @@ _MIN_GROWTH = 1 / 16  # A bundle below the limits adds this share to the archive
 
 
 class _BundleIndex(msgspec.Struct):
-    format_version: Literal[1]
+    format_version: Literal[1, 2]  # Version 2 introduced segments without an offset.
     segments: list[Segment]
 
 
@@ -60,7 +61,7 @@ def list_missing_names(segments: Iterable[Segment], file_sizes: Mapping[str, int
 
 def describe_bundle(index_name: str, segments: Sequence[Segment]) -> Segment:
     committed = [segment.committed_rows for segment in segments if segment.committed_rows]
-    assert len(committed) == len(segments), "every archived segment is the output of a merge"
+    assert len(committed) == len(segments), "every archived segment is the output of a merge or an import"
     committed_count, committed_checksum = map(sum, zip(*committed, strict=True))
     timestamps = [segment.max_timestamp for segment in segments if segment.max_timestamp is not None]
     return Segment(
@@ -84,7 +85,7 @@ def describe_bundle(index_name: str, segments: Sequence[Segment]) -> Segment:
 
 async def write_index(archive: Archive, segments: list[Segment], revision: int) -> Segment:
     """Return the bundle of `segments`. A log cut pins it by the `revision` in its name."""
-    content = msgspec.msgpack.encode(_BundleIndex(1, segments))
+    content = msgspec.msgpack.encode(_BundleIndex(2, segments))
     name = f"{get_directory(segments[0])}/{revision:012d}-{compute_checksum([content])}{INDEX_SUFFIX}"
     await archive.write_file(name + INDEX_COPY_SUFFIX, content)
     await archive.write_file(name, content)
@@ -121,7 +122,15 @@ async def expand_bundles(archive: Archive, segments: Iterable[Segment]) -> list[
         return segments
     indexes = await map_concurrently(lambda name: read_index(archive, name), names, CONCURRENT_REQUESTS)
     members = dict(zip(names, indexes, strict=True))
-    return [member for segment in segments for member in members.get(segment.name, [segment])]
+    return [_fill_commit(member, segment) for segment in segments for member in members.get(segment.name, [segment])]
+
+
+def _fill_commit(member: Segment, bundle: Segment) -> Segment:
+    if member.last_offset:
+        return member
+    return msgspec.structs.replace(
+        member, first_offset=bundle.first_offset, last_offset=bundle.last_offset, acknowledged_at=bundle.acknowledged_at
+    )
 
 
 def _get_index_checksum(index_name: str) -> str:

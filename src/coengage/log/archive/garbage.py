@@ -24,9 +24,10 @@ from coengage.log.archive.bundle import (
     repair_index,
 )
 from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
+from coengage.log.archive.import_marks import read_import_marks
 from coengage.log.archive.state import ArchiveState, read_archive_state
 from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
-from coengage.log.format.segment import BUNDLE_PREFIX, INDEX_SUFFIX, Segment
+from coengage.log.format.segment import BUNDLE_PREFIX, IMPORT_PREFIX, INDEX_SUFFIX, Segment
 from coengage.log.maintenance.damage import KnownDamage
 from coengage.log.metadata.catalog import PIN_KEY, Catalog, read_bundles
 from coengage.log.metadata.epoch import get_name_revision
@@ -64,6 +65,8 @@ class ArchiveCollector:
             directories.update([state.checkpoint.directory] if state.checkpoint else [])
             prefixes = BUNDLE_PREFIX, CHECKPOINT_PREFIX
             directories.update(name for name in await self._archive.list_directories() if name.startswith(prefixes))
+        if directories:  # An import marks a directory before its first file, so the marks are read after the listing.
+            directories -= {mark.directory for mark in await read_import_marks(self._etcd)}
         if names := sorted(directories):
             listings = await map_concurrently(self._archive.list_files, names, CONCURRENT_REQUESTS)
             is_sweep &= await self._clean_directories(state, dict(zip(names, listings, strict=True)), open_directories)
@@ -73,13 +76,13 @@ class ArchiveCollector:
     async def _find_open_directories(self, state: ArchiveState) -> set[str]:
         """Return the marked directories to which an abandoned upload, as of a paused node, may still add a file."""
         open_directories: set[str] = set()
-        for prefix in BUNDLE_PREFIX, CHECKPOINT_PREFIX:
-            if not (directories := {name for name in state.dirty_directories if name.startswith(prefix)}):
+        for role, prefixes in ("storage", (BUNDLE_PREFIX,)), ("worker", (CHECKPOINT_PREFIX, IMPORT_PREFIX)):
+            if not (directories := {name for name in state.dirty_directories if name.startswith(prefixes)}):
                 continue
             addresses = list(self._config.cluster.storage_nodes)
-            if prefix == CHECKPOINT_PREFIX:
+            if role == "worker":
                 members = await read_members(self._etcd)
-                addresses = [node.address for node in members.live + members.down if node.role == "worker"]
+                addresses = [node.address for node in members.live + members.down if node.role == role]
             names = await read_running_writes(self._config, addresses)
             open_directories |= directories if names is None else directories & {name.split("/")[0] for name in names}
         return open_directories

@@ -6,7 +6,7 @@ import random
 from collections.abc import Sequence
 
 from coengage.core.clock import read_clock
-from coengage.log.archive.bundle import get_directory, read_index
+from coengage.log.archive.bundle import expand_bundles, get_directory
 from coengage.log.archive.store import Archive
 from coengage.log.format.segment import Segment
 from coengage.transport.files.client import CopyError
@@ -33,7 +33,7 @@ class ArchiveScrubber:
         while self._pending_directories and not self._pending_segments:
             if bundle := bundles_by_directory.get(self._pending_directories[-1]):
                 with contextlib.suppress(CopyError):  # ArchiveCollector verifies the indexes.
-                    self._pending_segments = await read_index(self._archive, bundle.name)
+                    self._pending_segments = await expand_bundles(self._archive, [bundle])
                 random.shuffle(self._pending_segments)
             self._pending_directories.pop()
         if not self._pending_segments or self._next_time > now:

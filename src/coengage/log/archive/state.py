@@ -9,6 +9,7 @@ import msgspec
 from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put
 from coengage.log.archive.bundle import get_directory
 from coengage.log.archive.checkpoint import Checkpoint
+from coengage.log.archive.import_marks import ImportMark
 from coengage.log.archive.store import Archive
 from coengage.log.format.segment import Segment
 from coengage.log.metadata.catalog import BUNDLES_PREFIX, SEGMENTS_PREFIX
@@ -60,6 +61,11 @@ class ArchiveState:
         if not result.succeeded:
             raise CommitRejectedError("the log has changed during a change of its archive")
         self.revision = result.revision
+
+    async def take_import_marks(self, marks: Sequence[ImportMark]) -> None:
+        """Replace `marks` by dirty marks of their age. Their directories then get no commit and no new upload."""
+        self.dirty_directories |= {mark.directory: mark.create_revision for mark in marks}
+        await self.commit_changes([Delete(mark.key) for mark in marks], [mark.unchanged_condition for mark in marks])
 
     async def commit_bundle(
         self, bundle: Segment, replaced: Sequence[Segment], operations: Sequence[Operation] = ()

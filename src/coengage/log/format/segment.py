@@ -32,6 +32,7 @@ from coengage.migrations.directives import ACTION_NAMES
 
 WRITTEN_DIRECTORY, MERGED_DIRECTORY = "log", "merged"  # The first component of a segment's file name.
 BUNDLE_PREFIX, INDEX_SUFFIX = "bundle-", ".index"  # Of names in the archive. See archive/bundle.py.
+IMPORT_PREFIX = f"{BUNDLE_PREFIX}import-"  # Of the bundles that workers write. See imports/.
 _INDEX_ENTRY = struct.Struct("<II")  # A block's end position and checksum.
 
 _Columns: TypeAlias = dict[str, pa.Array]
@@ -45,7 +46,10 @@ class CommittedRows(NamedTuple):
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
-    """The descriptor that etcd stores. The offset ranges of the segments of one record type are disjoint."""
+    """The descriptor that etcd stores. The offset ranges of the segments of one record type are disjoint.
+
+    Only the segments within an imported bundle share their offset.
+    """
 
     format_version: Literal[1, 2, 3]  # Version 2 introduced packed blocks, and version 3 record types.
     name: str
@@ -58,7 +62,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     row_count: int
     decoded_size: int  # Bytes before compression.
     acknowledged_at: int  # The latest of its rows.
-    first_offset: int = 0  # A writer stores 0 for both offsets: they are the commit's revision.
+    first_offset: int = 0  # A writer or an import stores 0 for both offsets: they are the commit's revision.
     last_offset: int = 0
     first_user_id_offset: int = 0  # The lowest offset of a merged deletion whose `user_id` is not erased, or 0.
     committed_rows: CommittedRows | None = None  # Set by a merge of events. Until then, the segment has all its rows.
@@ -85,6 +89,10 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     def is_bundle(self) -> bool:
         """Whether this descriptor has the totals of several archived segments, and no blocks of its own."""
         return self.name.endswith(INDEX_SUFFIX)
+
+    @property
+    def is_imported(self) -> bool:
+        return self.name.startswith(IMPORT_PREFIX)
 
     @property
     def is_packed(self) -> bool:

@@ -75,7 +75,9 @@ class Compactor:
         for record_type in RecordType:
             segments = [segment for segment in catalog.segments if segment.record_type == record_type]
             settled_segments = [segment for segment in segments if segment.last_offset <= settled_offset]
-            runs += self._plan_runs(record_type, settled_segments, overdue_offset)
+            is_event = record_type == RecordType.EVENT
+            for group in catalog.split_at_bundles(settled_segments) if is_event else [settled_segments]:
+                runs += self._plan_runs(record_type, group, overdue_offset)
         planned_names = {segment.name for run in runs for segment in run}
         for segment in catalog.deletion_segments:
             if 0 < segment.first_user_id_offset <= retained_offset and segment.name not in planned_names:
@@ -129,8 +131,8 @@ class Compactor:
             await self._save_erasure_state(state)
         self._purged_offset = state.purged_offset
         segments = state.select_due_segments(catalog, now_ms, period)[: _PURGES_PER_NODE * len(addresses)]
-        if segments and segments[0].is_bundle:  # The Archiver moves the cursor past the bundles.
-            return
+        # The Archiver moves the cursor past the bundles.
+        segments = list(itertools.takewhile(lambda segment: not segment.is_bundle, segments))
         runs = [[segment] for segment in segments]
         if runs and not await self._replace_runs(catalog, addresses, runs, is_purge=True):
             await self._save_erasure_state(msgspec.structs.replace(state, cursor=segments[-1].last_offset))

@@ -13,7 +13,7 @@ from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient
-from coengage.log.archive.bundle import get_directory, read_index
+from coengage.log.archive.bundle import expand_bundles, get_directory
 from coengage.log.archive.scrubber import ArchiveScrubber
 from coengage.log.archive.store import Archive
 from coengage.log.format.segment import Segment
@@ -131,5 +131,5 @@ class DamageMonitor:
             if name != bundle.name and name.startswith(f"{get_directory(bundle)}/"):
                 await self._archive.check_owner(await self._etcd.read_cluster_id())
                 with contextlib.suppress(CopyError):  # Then the whole bundle is reported.
-                    segments = await read_index(self._archive, bundle.name)
+                    segments = await expand_bundles(self._archive, [bundle])
         return next((segment for segment in segments if segment.name == name), None)

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from coengage.config import Config
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import Compare, EtcdClient, Put
+from coengage.log.archive.import_marks import read_import_marks
 from coengage.log.archive.state import read_archive_state
 from coengage.log.format.segment import Segment
 from coengage.log.maintenance.erasure import get_first_user_id_offset, read_erasure_state
@@ -87,8 +88,9 @@ class ErasureMonitor:
             self._clean_revision, self._clean_offset = catalog.revision, clean_offset
         if self._has_replaced_files(catalog, listings):
             return erased_offset
+        revisions = [mark.create_revision for mark in await read_import_marks(self._etcd)]  # They become dirty marks.
         archive = await read_archive_state(self._etcd)
-        if any(revision <= self._clean_revision for revision in archive.dirty_directories.values()):
+        if any(revision <= self._clean_revision for revision in (*revisions, *archive.dirty_directories.values())):
             return erased_offset
         if archive.old_locations or (archive.checkpoint and archive.checkpoint.log_offset < self._clean_offset):
             return erased_offset

@@ -16,6 +16,7 @@ from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
 from coengage.log.archive.archiver import Archiver
+from coengage.log.imports.importer import run_imports
 from coengage.log.maintenance.compaction import Compactor
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.maintenance.damage import DamageMonitor, KnownDamage
@@ -49,12 +50,14 @@ async def run_maintenance(
     read_aggregates: AggregateReader | None = None,
     has_graphs_before: GraphCheck | None = None,
 ) -> NoReturn:
-    """Compact, archive and collect garbage until cancelled.
+    """Compact, archive, run imports and collect garbage until cancelled.
 
     `get_retained_offset` returns the lowest `log_offset` of the served and rollback versions, or 0.
     """
     async with asyncio.TaskGroup() as tasks:
         maintenance = _Maintenance(config, etcd, files, leader_condition, tasks, read_aggregates, has_graphs_before)
+        if config.log.archive:
+            tasks.create_task(run_imports(config, etcd, leader_condition, maintenance.clock, maintenance.archiver))
         while True:
             await _log_failure(maintenance.run_pass(get_retained_offset()))
             await asyncio.sleep(maintenance.get_pass_interval())
@@ -82,14 +85,14 @@ class _Maintenance:
     ) -> None:
         self._etcd, self._files, self._leader_condition, self._tasks = etcd, files, leader_condition, tasks
         self._addresses = config.cluster.storage_nodes
-        self._config, self._clock, self._damage = config, ClusterClock(config, files), KnownDamage()
-        self._compactor = Compactor(config, etcd, leader_condition, self._clock, self._damage, read_aggregates)
-        self._archiver = Archiver(config, etcd, leader_condition, self._clock, read_aggregates, self._damage)
+        self._config, self.clock, self._damage = config, ClusterClock(config, files), KnownDamage()
+        self._compactor = Compactor(config, etcd, leader_condition, self.clock, self._damage, read_aggregates)
+        self.archiver = Archiver(config, etcd, leader_condition, self.clock, read_aggregates, self._damage)
         self._damage_monitor = DamageMonitor(config, etcd, leader_condition, self._damage)
         self._damage_task: asyncio.Task[None] | None = None
         self._collector = GarbageCollector(etcd, files, self._compactor.output_names)
         self._erasure_monitor = ErasureMonitor(config, etcd, files, leader_condition, has_graphs_before)
-        self._completer = DeletionCompleter(config, etcd, files, self._clock)
+        self._completer = DeletionCompleter(config, etcd, files, self.clock)
         self._completion_task: asyncio.Task[None] | None = None
         self._compaction_task: asyncio.Task[None] | None = None
         self._archive_task: asyncio.Task[None] | None = None
@@ -106,12 +109,12 @@ class _Maintenance:
         is_compacting = self._compaction_task and not self._compaction_task.done()
         is_archiving = self._archive_task and not self._archive_task.done()
         if not is_compacting and not is_archiving:  # Their outputs would get the uncorrected times.
-            await _log_failure(correct_future_times(self._etcd, self._leader_condition, self._clock))
+            await _log_failure(correct_future_times(self._etcd, self._leader_condition, self.clock))
         listings = await list_segment_files(self._files, self._addresses, self._segment_count)
         catalog = await self._collector.collect_garbage(listings)
         if self._damage_task is None and (stored := await read_log_status(self._etcd)):  # The previous leader's.
             self._damage.segments = {segment.name: segment for segment in stored.damaged_segments}
-            self._archiver.last_error = stored.archive.error if stored.archive else None
+            self.archiver.last_error = stored.archive.error if stored.archive else None
         if self._damage_task is None or self._damage_task.done():
             self._damage_task = self._tasks.create_task(_log_failure(self._find_damage(catalog, list(listings))))
         if catalog.deletion_segments and (self._completion_task is None or self._completion_task.done()):
@@ -128,10 +131,10 @@ class _Maintenance:
             )
             self._compaction_task = self._tasks.create_task(_log_failure(compaction))
         archive = growth = None
-        if await self._archiver.is_needed(catalog):
-            archive = self._archiver.get_status(catalog)
+        if await self.archiver.is_needed(catalog):
+            archive = self.archiver.get_status(catalog)
             if not is_archiving:
-                archiving = self._archiver.maintain_archive(catalog, list(listings), retained_offset)
+                archiving = self.archiver.maintain_archive(catalog, list(listings), retained_offset)
                 self._archive_task = self._tasks.create_task(archiving)
         else:
             growth = measure_growth(catalog, time.time_ns() // 1_000_000, get_max_age(self._config))
@@ -147,7 +150,7 @@ class _Maintenance:
 
     async def _find_overdue_offset(self, catalog: Catalog) -> int:
         """This leader's passes don't depend on the clocks, and the segments' times don't restart with each leader."""
-        due_ms = (await self._clock.read_time()).earliest_ms - 1000 * MAX_UNMERGED_PASSES * PASS_INTERVAL
+        due_ms = (await self.clock.read_time()).earliest_ms - 1000 * MAX_UNMERGED_PASSES * PASS_INTERVAL
         offsets = (segment.last_offset for segment in catalog.segments if segment.acknowledged_at <= due_ms)
         return max([self._past_revisions[0], *offsets])
 

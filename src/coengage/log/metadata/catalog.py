@@ -1,5 +1,7 @@
 """The log's keys in etcd, and reads of the committed segments."""
 
+import bisect
+import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -31,12 +33,12 @@ class Catalog(NamedTuple):
 
     revision: int
     segments: list[Segment]  # On the storage nodes.
-    bundles: tuple[Segment, ...] = ()  # In the archive. They hold the events before all `event_segments`.
+    bundles: tuple[Segment, ...] = ()  # In the archive. Only an imported one can follow one of `event_segments`.
 
     @property
     def history_segments(self) -> list[Segment]:
         """All saved events. Their SegmentReader needs the archive."""
-        return [*self.bundles, *self.event_segments]
+        return _sort_segments([*self.bundles, *self.event_segments])
 
     @property
     def event_segments(self) -> list[Segment]:
@@ -58,12 +60,18 @@ class Catalog(NamedTuple):
     def retraction_segments(self) -> list[Segment]:
         return self._select_segments(RecordType.RETRACTION)
 
+    def split_at_bundles(self, event_segments: Iterable[Segment]) -> list[list[Segment]]:
+        """Return the runs of `event_segments` without a bundle between them. No merge may join two runs."""
+        offsets = [bundle.first_offset for bundle in self.bundles]
+        groups = itertools.groupby(event_segments, lambda segment: bisect.bisect(offsets, segment.first_offset))
+        return [list(group) for _, group in groups]
+
     def _select_segments(self, record_type: RecordType) -> list[Segment]:
         return [segment for segment in self.segments if segment.holds_records(record_type)]
 
 
 def decode_catalog(revision: int, items: Iterable[KeyValue]) -> Catalog:
-    return Catalog(revision, sorted(map(_decode_segment, items), key=lambda segment: segment.first_offset))
+    return Catalog(revision, _sort_segments(map(_decode_segment, items)))
 
 
 async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
@@ -77,7 +85,7 @@ async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
     ]
     result = await etcd.txn([], reads if after_revision else [*reads, Range(BUNDLES_PREFIX, prefix=True)])
     written, merged, *archived = result.ranges
-    bundles = tuple(_decode_segment(item) for read in archived for item in read.items)  # Names sort by offset.
+    bundles = tuple(_sort_segments(_decode_segment(item) for read in archived for item in read.items))
     return decode_catalog(result.revision, [*written.items, *merged.items])._replace(bundles=bundles)
 
 
@@ -90,11 +98,15 @@ async def count_segments(etcd: EtcdClient, name_prefix: str = "") -> int:
     return int((await etcd.call("kv/range", request)).get("count", 0))
 
 
+def _sort_segments(segments: Iterable[Segment]) -> list[Segment]:
+    return sorted(segments, key=lambda segment: segment.first_offset)
+
+
 def _decode_segment(item: KeyValue) -> Segment:
     try:
         segment = _SEGMENT_DECODER.decode(item.value)
     except msgspec.DecodeError as error:
         raise CorruptFileError(f"unsupported segment descriptor at {item.key}: {error}") from error
-    if segment.is_merged:
+    if segment.is_merged and (segment.last_offset or not segment.is_imported):
         return segment
     return msgspec.structs.replace(segment, first_offset=item.mod_revision, last_offset=item.mod_revision)

@@ -25,7 +25,7 @@ async def read_user_events(
 ) -> AsyncGenerator[tuple[pa.Table, int], None]:
     """Yield the user's events above `after_offset` in log order, with the offset up to which they are now complete.
 
-    Deleted events are left out, also before their erasure.
+    That offset is 0 within an imported bundle. Deleted events are left out, also before their erasure.
     """
 
     def select_events(rows: pa.Table) -> pa.Table:
@@ -40,7 +40,9 @@ async def read_user_events(
     unread_segments = window.select_segments(catalog.history_segments)
     for start in range(0, len(unread_segments), CONCURRENT_REQUESTS):  # Bounds the descriptors in memory.
         segments = await expand_bundles(archive, unread_segments[start : start + CONCURRENT_REQUESTS])
+        last_segments = {segment.last_offset: segment for segment in segments}
         async with contextlib.aclosing(reader.read_groups(window.select_segments(segments), is_bulk=True)) as groups:
             async for group, rows in groups:  # One slot is in one block, so no segment comes in parts.
                 events = await asyncio.to_thread(select_events, rows)
-                yield select_event_columns(events, LOGGED_EVENT_SCHEMA.names), group[-1].last_offset
+                offset = group[-1].last_offset if last_segments[group[-1].last_offset] == group[-1] else 0
+                yield select_event_columns(events, LOGGED_EVENT_SCHEMA.names), offset

@@ -183,7 +183,7 @@ class Subscription:
         """Live events can be archived after the pool window, and only the whole catalog shows that."""
         is_recent = read_clock() - self.applied_at < self._pool_window
         poll = await self._wait_for_segments(self._event_offset if is_recent else 0)
-        if bundles := poll.catalog.bundles:
+        if bundles := [bundle for bundle in poll.catalog.bundles if not bundle.is_imported]:
             self._is_obsolete |= bundles[-1].last_offset > max(self._event_offset, self._log_offset)
         return poll
 

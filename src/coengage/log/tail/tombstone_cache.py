@@ -25,6 +25,10 @@ class TombstoneCache:
     def hash_key(self) -> bytes:
         return self._tombstones.hash_key if self._tombstones else b""
 
+    def get_snapshot(self) -> Tombstones:
+        """Return the loaded deletions. Later loads don't change the result, so threads can use it."""
+        return self._tombstones or Tombstones(b"")
+
     async def load_deletions(self, catalog: Catalog) -> None:
         """`catalog` must have all segments above the revision of some earlier call's catalog, or above 0."""
         async with self._lock:

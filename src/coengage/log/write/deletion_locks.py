@@ -23,7 +23,7 @@ from coengage.core.clock import read_clock
 from coengage.core.ids import hash_ids
 from coengage.core.rows import compute_offsets
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
-from coengage.events.schema import concatenate_events
+from coengage.events.schema import EVENT_SCHEMA, concatenate_events
 from coengage.log.format.segment import Segment
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.transport.cluster_clock import ClusterClock
@@ -207,4 +207,18 @@ class UnlockedUsersCheck(CommitCheck):
         lock = _DECODER.decode(item.value)
         if lock.get_age_ms(self._clock) > _MAX_AGE_MS:
             return msgspec.structs.replace(lock, timeout=0.0)
-        return lock if len(lock.match_events(self._get_events())) else None
+        return lock if self._has_locked_events(lock) else None
+
+    def _has_locked_events(self, lock: _LockedUsers) -> bool:
+        return len(lock.match_events(self._get_events())) > 0
+
+
+class UnlockedBundleCheck(UnlockedUsersCheck):
+    """For an imported bundle, whose events are only in the archive. It may have those of any user."""
+
+    def start_bundle(self, bundle: Segment) -> contextlib.AbstractContextManager[None]:
+        self._bundle = bundle
+        return self.start_commit(0, EVENT_SCHEMA.empty_table)
+
+    def _has_locked_events(self, lock: _LockedUsers) -> bool:
+        return self._bundle.max_timestamp is None or self._bundle.max_timestamp > lock.after_timestamp

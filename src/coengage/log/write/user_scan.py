@@ -140,7 +140,7 @@ class UserScan:
         bundles: list[Segment] = []
         size, archive, ranges = 0, Archive(self._config), list_slot_ranges(get_slots(hash_ids(user_ids)))
         is_relevant = functools.partial(may_have_later_events, after_timestamp=after_timestamp)
-        catalog = await read_catalog(self._etcd, after_revision)
+        catalog = await read_catalog(self._etcd)
         candidates = Window(after_revision).select_segments(catalog.history_segments)
         candidates = [segment for segment in candidates if is_relevant(segment) and is_selected(segment)]
         time_errors = {segment.last_offset: segment.time_error_ms for segment in candidates if not segment.is_merged}

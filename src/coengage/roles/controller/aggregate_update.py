@@ -159,7 +159,7 @@ def update_aggregates(
                 if not has_new_events:  # A retraction alone doesn't justify a graph without the whole archive.
                     raise BuildError("merge", str(error)) from error
                 failed_offset = accept_failure(BuildError("merge", str(error)), bundles[-1].last_offset)
-                unread_segments = unread_segments[len(bundles) :]
+                unread_segments = unread_segments[unread_segments.index(bundles[-1]) + 1 :]
         for segments in _split_rounds(unread_segments, event_budget) if end_offset else ():
             unread_offset = 0 if segments[:1] == unread_segments[:1] else segments[0].first_offset - 1
             try:

@@ -24,6 +24,7 @@ from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.log.archive.store import Archive
+from coengage.log.imports.service import ImportService
 from coengage.log.read.cut import LogCut
 from coengage.roles.worker.routes import add_checkpoint_route
 from coengage.transport.files.client import FileClient
@@ -150,8 +151,11 @@ async def run_node(config: Config) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_get_thread_count(config) + 4))
     LogCut.process_config = config
     etcd, service = EtcdClient(config), FileService(config, config.node.data_directory / "files")
-    add_checkpoint_route(service, Archive(config), etcd)
-    async with etcd, FileClient(config, hedge_delay=1.0) as client, service, asyncio.TaskGroup() as tasks:
+    archive, client = Archive(config), FileClient(config, hedge_delay=1.0)
+    add_checkpoint_route(service, archive, etcd)
+    imports = ImportService(config, etcd, client, archive, _get_thread_count(config))
+    service.application.add_routes(imports.create_routes())
+    async with etcd, client, service, asyncio.TaskGroup() as tasks:
         disk_monitor = DiskMonitor(
             config.node.data_directory, service.store.get_free_bytes, stall_timeout=_DISK_STALL_TIMEOUT, sync=False
         )

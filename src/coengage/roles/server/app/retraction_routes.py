@@ -54,7 +54,7 @@ async def _limit_to_arrival(context: ServerContext, events: EventRange, origin: 
     await clock.read_agreed_time()
     arrival_ms, now = clock.convert_time(origin.received_at).latest_ms, read_clock()
     now_ms = clock.convert_time(now).latest_ms  # A later time is from a wrong clock.
-    segments = events.select_segments(catalog.event_segments)
+    segments = events.select_segments(catalog.history_segments)
     later = [segment for segment in segments if arrival_ms < segment.acknowledged_at - segment.time_error_ms <= now_ms]
     if not later:
         return events.limit_offsets(catalog.revision)

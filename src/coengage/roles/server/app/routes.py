@@ -5,6 +5,7 @@ from coengage.events.decoding import JSON_MEDIA_TYPE, describe_event_bodies
 from coengage.events.item_decoding import MAX_ITEM_BODY_BYTES, describe_item_bodies
 from coengage.events.schema import MAX_BODY_BYTES
 from coengage.roles.server.app import event_routes as events
+from coengage.roles.server.app import import_routes as imports
 from coengage.roles.server.app import item_routes as items
 from coengage.roles.server.app import monitoring_routes as monitoring
 from coengage.roles.server.app import order_routes as order
@@ -68,6 +69,9 @@ ROUTES = (
     Route("POST", "/v1/users/export", ADMIN, users.export_user),
     Route("POST", "/v1/retractions", ADMIN, retractions.retract_events),
     Route("GET", "/v1/retractions", ADMIN, retractions.list_retractions),
+    Route("POST", "/v1/imports", ADMIN, imports.start_import, status=202, error_statuses=(409,)),
+    Route("GET", "/v1/imports", ADMIN, imports.get_import, error_statuses=(404,)),
+    Route("POST", "/v1/imports/cancel", ADMIN, imports.cancel_import, error_statuses=(404,)),
     Route("POST", "/v1/held-graph/publish", ADMIN, versions.publish_held_graph, error_statuses=(409,)),
     Route("POST", "/v1/held-graph/discard", ADMIN, versions.discard_held_graph, error_statuses=(409,)),
     Route("POST", "/v1/builds", ADMIN, versions.start_build, status=202),

@@ -60,7 +60,7 @@ async def export_user(context: ServerContext, body: UserEventsQuery) -> UserEven
         async for events, offset in tables:
             page.events += convert(await asyncio.to_thread(events.to_pylist), list[SavedEvent])
             deadline = deadline or read_clock() + _PAGE_SECONDS  # Excludes the read of the catalog.
-            if len(page.events) >= _PAGE_EVENT_COUNT or read_clock() >= deadline:
+            if offset and (len(page.events) >= _PAGE_EVENT_COUNT or read_clock() >= deadline):
                 page.next_offset = offset
                 break
     return page

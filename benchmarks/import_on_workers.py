@@ -1,0 +1,79 @@
+"""Times `coengage import` of a generated log on a local cluster with an archive, with the CPU time of each role."""
+
+import contextlib
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import click
+import psutil
+import pyarrow.parquet as pq
+
+from benchmarks.support.cluster_setup import measure_cpu_seconds
+from benchmarks.support.uuid_population import convert_ids
+from coengage import Client
+from coengage.core.resources import read_core_count
+from coengage.evaluation.synthetic import Population
+from coengage.events.readers.paths import resolve_location
+from tests.support.cluster import LocalCluster
+from tests.support.s3 import run_s3_server
+from tests.support.waiting import wait_until
+
+
+def write_log(location: str, node_count: int, has_uuids: bool) -> None:
+    def write_chunk(chunk: int) -> None:
+        events = population.generate_chunk(chunk, 1_700_000_000_000)
+        events, path = convert_ids(events) if has_uuids else events, f"{directory}/{chunk}.parquet"
+        pq.write_table(events, path, filesystem=filesystem, compression="zstd", use_dictionary=["event_type"])
+
+    population, (filesystem, directory) = Population(node_count), resolve_location(location)
+    filesystem.create_dir(directory)
+    with ThreadPoolExecutor(read_core_count()) as pool:
+        list(pool.map(write_chunk, range(population.chunk_count)))
+
+
+def measure_import(cluster: LocalCluster, location: str, flags: list[str]) -> None:
+    with Client(cluster.url) as client:
+        wait_until(lambda: (client.get_status()["log"] or {}).get("archive"), "the leader")
+    cpu_seconds, start_time = measure_cpu_seconds(cluster), time.monotonic()
+    event_count = cluster.run_command("import", location, *flags)["accepted"]
+    seconds, cpu_seconds = time.monotonic() - start_time, measure_cpu_seconds(cluster) - cpu_seconds
+    nanoseconds = {role: round(value / event_count * 1e9) for role, value in cpu_seconds.items()}
+    worker_size = max(psutil.Process(node["pid"]).memory_info().rss for node in cluster.get_nodes("worker"))
+    print(f"{flags}: {event_count:,} events in {seconds:.1f} s, {event_count / seconds / 1e6:.1f}M events/s")
+    print(f"  CPU-ns per event: {nanoseconds}; a worker has {worker_size >> 20} MiB")
+
+
+@click.command(help=__doc__)
+@click.option("--nodes", "node_count", default=20_000_000, help="There are 16 events per node.")
+@click.option("--uuids", "has_uuids", is_flag=True)
+@click.option("--s3", "uses_s3", is_flag=True, help="Put the files and the archive on MinIO.")
+@click.option("--workers", "worker_count", default=4)
+@click.option("--threads", "thread_count", default=4)
+@click.option("--ordinary", "has_baseline", is_flag=True, help="Alternate with an ordinary import.")
+@click.option("--repeats", "repeat_count", default=3)
+def main(
+    node_count: int,
+    has_uuids: bool,
+    uses_s3: bool,
+    worker_count: int,
+    thread_count: int,
+    has_baseline: bool,
+    repeat_count: int,
+) -> None:
+    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+        get_location = stack.enter_context(run_s3_server(Path(name))).get_url if uses_s3 else f"{name}/{{}}".format
+        write_log(get_location("events"), node_count, has_uuids)
+        for index, flags in enumerate(([["--on-workers"]] + [[]] * has_baseline) * repeat_count):
+            archive = get_location(f"archive-{index}")
+            config = {"node": {"threads": thread_count}, "log": {"archive": archive}}
+            options = {"shards": 1, "replicas": 1, "workers": worker_count}
+            with tempfile.TemporaryDirectory() as data, LocalCluster(Path(data), config, **options) as cluster:
+                measure_import(cluster, get_location("events"), flags)
+            filesystem, path = resolve_location(archive)
+            filesystem.delete_dir(path)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,54 @@
+"""Listing and reading of an import's files, by the readers of an ordinary import. Functions block."""
+
+import contextlib
+import hashlib
+import pickle
+from collections.abc import Iterator
+
+import msgspec
+import pyarrow as pa
+
+from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.events.read_options import ReadOptions
+from coengage.events.readers.input_file import StoredInput
+from coengage.events.schema import UNKNOWN_TIMESTAMP
+from coengage.events.tables import ReadReport, list_sources, read_source
+from coengage.log.imports.access import compute_access_digest, hash_sample, is_on_s3
+from coengage.log.imports.jobs import ImportRequest, create_read_options
+from coengage.log.imports.messages import FILE_KEY_SIZE, ConversionRequest, ListedFile
+
+_MOUNT_ADVICE = "every worker must mount the directory at the same path, and the files must not change"
+
+
+def list_stored_inputs(paths: list[str], options: ReadOptions) -> list[StoredInput]:
+    return [source for source in list_sources(paths, options) if isinstance(source, StoredInput)]
+
+
+def list_import_files(request: ImportRequest) -> list[ListedFile]:
+    """Return each file once."""
+
+    def describe_file(source: StoredInput, sample_hash: bytes = b"") -> ListedFile:
+        identity = source.get_fingerprint() + msgspec.json.encode(request.options, order="deterministic")
+        key = hashlib.blake2b(identity, digest_size=FILE_KEY_SIZE).digest()
+        return ListedFile(key, source.size, sample_hash, pickle.dumps(source))
+
+    options, files = create_read_options(request.options), []
+    if is_on_s3(request.paths):
+        files = list(map(describe_file, list_stored_inputs(request.paths, options)))
+    else:
+        with contextlib.suppress(InvalidInputError, OSError):  # It could describe a file that the caller can't read.
+            sources = list_stored_inputs(request.paths, options)
+            files = [describe_file(source, hash_sample(source.path)) for source in sources]
+        if not files or compute_access_digest(file.sample_hash for file in files) != request.access_digest:
+            raise UnavailableError(f"it does not see the same files as the command: {_MOUNT_ADVICE}")
+    return list({file.key: file for file in files}.values())
+
+
+def read_import_files(request: ConversionRequest, sources: list[StoredInput], report: ReadReport) -> Iterator[pa.Table]:
+    """Yield the validated events. Append each opened file to `sources`, whose positions are the progress."""
+    options = create_read_options(request.options)
+    for file in request.files:
+        sources.append(source := pickle.loads(file.pickled_source))
+        if file.sample_hash and hash_sample(source.path) != file.sample_hash:
+            raise UnavailableError(f"{source.path} is not the file that the command has read: {_MOUNT_ADVICE}")
+        yield from read_source(source, options, request.event_types, UNKNOWN_TIMESTAMP, report)
