@@ -122,6 +122,7 @@ and link its successor from its first paragraph.
 - [Event validation](decisions/inputs/event-validation.md)
 - [Reading and importing events](decisions/inputs/import.md)
 - [Reading exports as their tools write them](decisions/inputs/input-dialects.md)
+- [Reading tables through their own libraries](decisions/inputs/table-formats.md)
 
 ### Operations
 
