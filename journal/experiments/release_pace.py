@@ -37,13 +37,20 @@ async def sample_sizes(directory, samples):
         await asyncio.sleep(0.05)
 
 
+def open_image(files, directory, pacer, allocator):
+    async def copy_all_files(copy_file):
+        assert all(await asyncio.gather(*(copy_file(directory / file.name, file) for file in files)))
+
+    return create_image(files, copy_all_files, pacer, allocator)
+
+
 async def measure_release(directory):
     pacer, samples = Pacer(lambda: 0, process_count=1), []
     allocator = SharedFileAllocator(pacer, refresh_interval=3600)
     pacer.is_busy = lambda: True
-    async with create_image(await download_files(directory, "old", pacer), directory, pacer, allocator):
+    async with open_image(await download_files(directory, "old", pacer), directory, pacer, allocator):
         sampling = asyncio.create_task(sample_sizes(directory, samples))
-    async with create_image(await download_files(directory, "new", pacer), directory, pacer, allocator):
+    async with open_image(await download_files(directory, "new", pacer), directory, pacer, allocator):
         await asyncio.sleep(2)
         assert sampling.cancel()
     drop = max(size - later for start, _, size in samples for end, _, later in samples if 0 < end - start <= 2)

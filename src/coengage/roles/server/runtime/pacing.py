@@ -11,6 +11,7 @@ from coengage.core.resources import read_core_count
 
 BUSY_RESPONSE_RATE = 1000.0  # Per second. Below this rate, background work runs at full speed.
 BYTES_PER_CORE_SECOND = 15e6  # Of downloads.
+_MAX_THREAD_COUNT = 16  # Half of the largest default executor, which other work needs too.
 _SAMPLE_INTERVAL = 0.25
 _BURST_SECONDS = 0.01
 
@@ -37,8 +38,9 @@ class Pacer:
         return self._is_busy
 
     def choose_thread_count(self) -> int:
-        thread_count = max(self._core_count // 4, 1)
-        return min(thread_count, self._process_count) if self.is_busy() else thread_count
+        if self.is_busy():
+            return min(max(self._core_count // 4, 1), self._process_count)
+        return min(self._core_count, _MAX_THREAD_COUNT)
 
     async def wait_for_bytes(self, byte_count: int) -> None:
         if self.is_busy():

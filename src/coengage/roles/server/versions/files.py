@@ -21,9 +21,11 @@ from coengage.core.tasks import get_path_lock, map_concurrently
 from coengage.index.shard_files import map_files
 from coengage.publication.store import decode_record, encode_record
 from coengage.roles.server.versions.download_plan import choose_relays
+from coengage.roles.server.versions.image import CopyFile
 from coengage.transport.files.client import FileClient
 
 CONCURRENT_DOWNLOADS = 8
+_CONCURRENT_COPIES = 32  # Files that are being downloaded or copied, or wait for either.
 MODIFICATION_CHECK_INTERVAL = 2.0
 _FILES_PER_INTERVAL = 50  # A version with more files is checked less often.
 _SAMPLE_RETRY_INTERVAL = 30.0
@@ -44,26 +46,37 @@ class VersionFiles:
         for path in directory.rglob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
 
-    async def fetch_files(self, manifest: Manifest, shard: int, peers: Sequence[str]) -> None:
-        """Verify the local copy of each of the shard's files, and download the missing and corrupt ones."""
+    async def fetch_files(
+        self, manifest: Manifest, shard: int, peers: Sequence[str], copy_file: CopyFile | None = None
+    ) -> None:
+        """Verify the local copy of each of the shard's files, and download the missing and corrupt ones.
+
+        With `copy_file`, that verifies each file as soon as it is on the disk, beside the remaining downloads.
+        """
         files = manifest.get_serving_files(shard)
         relays = choose_relays(manifest.common_files, self._list_servers(), self._own_address)
         pending_counts: Counter[str] = Counter()  # By holder, so that a slow one does not get all downloads.
+        downloads = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
 
-        async def fetch_file(file: FileReference) -> None:
-            path = self.directory / file.name
-            async with get_path_lock(path):  # A prefetch and a publication can need the same file.
-                if await asyncio.to_thread(_is_intact, path, file):
-                    return
+        async def download_file(path: Path, file: FileReference) -> None:
+            async with downloads:
                 holders = sorted(random.sample(file.addresses, len(file.addresses)), key=pending_counts.__getitem__)
                 holders = [relays[file.name], *holders] if file.name in relays else holders
                 pending_counts.update(holders[:1])
                 await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
                 pending_counts.subtract(holders[:1])
 
+        async def fetch_file(file: FileReference) -> None:
+            path = self.directory / file.name
+            async with get_path_lock(path):  # A prefetch and a publication can need the same file.
+                if not await (copy_file(path, file) if copy_file else asyncio.to_thread(_is_intact, path, file)):
+                    await download_file(path, file)
+                    if copy_file and not await copy_file(path, file):
+                        raise CorruptFileError(f"file {file.name} does not have checksum={file.checksum}")
+
         # In a random order, so that all servers don't read from the same worker at once.
         ordered_files = sorted(random.sample(files, len(files)), key=lambda file: file.name in relays)
-        await map_concurrently(fetch_file, ordered_files, CONCURRENT_DOWNLOADS)
+        await map_concurrently(fetch_file, ordered_files, _CONCURRENT_COPIES if copy_file else CONCURRENT_DOWNLOADS)
 
     async def fetch_list_sample(self, manifest: Manifest, peers: Sequence[str]) -> None:
         """Keep a copy for the quality gate, in case the workers lose theirs. Serving doesn't need it."""

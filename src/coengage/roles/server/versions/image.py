@@ -1,68 +1,87 @@
 """A verified copy of a shard's files in sealed shared memory, which nothing can write.
 
-See journal/decisions/memory/shard-image.md.
+See journal/decisions/memory/shard-image.md and journal/decisions/publication/overlapped-load.md.
 """
 
 import asyncio
 import contextlib
-import itertools
 import os
-from collections.abc import AsyncIterator, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 
-from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, compute_checksum
 from coengage.index.shard_files import compute_image_offsets
-from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages, map_aligned_file
+from coengage.jit.memory import allocate_huge_pages, map_aligned_file
 from coengage.roles.server.runtime.pacing import Pacer
-from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 
+CopyFile = Callable[[Path, FileReference], Awaitable[bool]]  # It returns whether the path had the file's content.
+
 _CHUNK_SIZE = 1 << 20
-_EXTENT_SIZE = 32 << 20  # The files that start in one extent share a call of `allocate_huge_pages`.
+_EXTENT_SIZE = 32 << 20  # Of one call of `allocate_huge_pages`.
+
+
+class _ImageWriter:
+    """Reads files into a mapping. Unlike `pwrite`, that takes no lock on the image, so threads don't wait."""
+
+    def __init__(self, path: Path, files: Sequence[FileReference], thread_count: int) -> None:
+        self._memory = map_aligned_file(path, writable=True)
+        self._offsets = dict(zip(files, compute_image_offsets(files), strict=False))
+        self._extent_locks = [threading.Lock() for _ in range(0, len(self._memory), _EXTENT_SIZE)]
+        self._allocated_extents: set[int] = set()
+        self._threads = asyncio.Semaphore(thread_count)
+
+    async def copy_file(self, path: Path, file: FileReference) -> bool:
+        async with self._threads:
+            return await asyncio.to_thread(self._copy_and_verify, path, file)
+
+    def unmap_image(self) -> None:
+        del self._memory
+
+    def _copy_and_verify(self, path: Path, file: FileReference) -> bool:
+        try:
+            return path.stat().st_size == file.size and compute_checksum(self._copy_chunks(path, file)) == file.checksum
+        except OSError:
+            return False
+
+    def _copy_chunks(self, path: Path, file: FileReference) -> Iterator[memoryview]:
+        """Yield the image's own bytes, so that the checksum covers what is served."""
+        offset, end = self._offsets[file], self._offsets[file] + file.size
+        with path.open("rb", buffering=0) as source:
+            while offset < end:
+                chunk = self._memory[offset : min(offset + _CHUNK_SIZE - offset % _CHUNK_SIZE, end)].data
+                self._allocate_extent(offset // _EXTENT_SIZE)
+                if not (size := source.readinto(chunk)):
+                    break
+                yield chunk[:size]
+                offset += size
+            os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def _allocate_extent(self, extent: int) -> None:
+        """Allocating by extent reuses the memory that the previous files had in the page cache."""
+        with self._extent_locks[extent]:
+            if extent not in self._allocated_extents:
+                allocate_huge_pages(self._memory[extent * _EXTENT_SIZE :][:_EXTENT_SIZE])
+                self._allocated_extents.add(extent)
 
 
 @contextlib.asynccontextmanager
 async def create_image(
-    files: Sequence[FileReference], directory: Path, pacer: Pacer, allocator: SharedFileAllocator
+    files: Sequence[FileReference],
+    copy_all_files: Callable[[CopyFile], Awaitable[None]],
+    pacer: Pacer,
+    allocator: SharedFileAllocator,
 ) -> AsyncIterator[Path]:
-    """Yield the path of the image of `files`. Raise CorruptFileError if a copy in `directory` is not intact."""
-    size = compute_image_offsets(files)[-1]
-    image = allocator.create_file(Path(files[0].name).parts[0], size)
-    copy = asyncio.create_task(asyncio.to_thread(_fill_image, image, files, directory, pacer.choose_thread_count()))
+    """Yield the path of the image of `files`. `copy_all_files` must call its argument until it succeeds for each."""
+    image = allocator.create_file(Path(files[0].name).parts[0], compute_image_offsets(files)[-1])
     try:
-        await asyncio.shield(copy)
+        writer = _ImageWriter(image.path, files, pacer.choose_thread_count())
+        try:
+            await copy_all_files(writer.copy_file)
+        finally:  # A traceback must not retain the mapping. After a failure, running threads end at their next chunk.
+            await asyncio.to_thread(writer.unmap_image)
+        image.seal_content()
         yield image.path
     finally:
-        # Its threads must not write to a reused descriptor. The callback also runs after a second cancellation.
-        copy.add_done_callback(lambda _: allocator.release_file(image))
-        await asyncio.wait([copy])
-
-
-def _fill_image(image: SharedFile, files: Sequence[FileReference], directory: Path, thread_count: int) -> None:
-    memory = map_aligned_file(image.path, writable=False)
-    offsets = compute_image_offsets(files)
-
-    def fill_extent(indexes: list[int]) -> None:
-        # Allocating by extent reuses the memory that the previous files had in the page cache.
-        start, end = offsets[indexes[0]], offsets[indexes[-1] + 1]
-        allocate_huge_pages(memory[start - start % HUGE_PAGE_SIZE : end + -end % HUGE_PAGE_SIZE])
-        for index in indexes:
-            file = files[index]
-            if compute_checksum(_copy_chunks(directory / file.name, image.descriptor, offsets[index])) != file.checksum:
-                raise CorruptFileError(f"file {file.name} does not have checksum={file.checksum}")
-
-    extents = itertools.groupby(range(len(files)), lambda index: offsets[index] // _EXTENT_SIZE)
-    with ThreadPoolExecutor(thread_count, "shard-image") as executor:
-        list(executor.map(fill_extent, [list(indexes) for _, indexes in extents]))
-    image.seal_content()
-
-
-def _copy_chunks(path: Path, descriptor: int, offset: int) -> Iterator[bytes]:
-    """Copy `path` to `offset` in `descriptor`, and yield the bytes that were written."""
-    with path.open("rb", buffering=0) as source:
-        while chunk := source.read(_CHUNK_SIZE):
-            yield chunk[: os.pwrite(descriptor, chunk, offset)]
-            offset += len(chunk)
-        os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        allocator.release_file(image)

@@ -4,6 +4,7 @@ See journal/decisions/publication/rollback.md.
 """
 
 import asyncio
+import functools
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -61,11 +62,12 @@ class ShardLoader:
                     return standby._replace(resources=standby.resources.pop_all(), retraction_bound=retraction_bound)
             await standby.resources.aclose()
         files = manifest.get_serving_files(shard)
-        await self._files.fetch_files(manifest, shard, peers)
         if self._allocator.get_total_size() > max_other_bytes:
             await self._allocator.finish_releases()
         async with AsyncExitStack() as resources:
-            image = create_image(files, self._files.directory, self._pacer, self._allocator)
+            image = create_image(
+                files, functools.partial(self._files.fetch_files, manifest, shard, peers), self._pacer, self._allocator
+            )
             image_path = await resources.enter_async_context(image)
             try:
                 await asyncio.to_thread(validate_shard, manifest, shard, image_path)
