@@ -77,9 +77,9 @@ def inject_fault(node, fault):
         time.sleep(0.02)
 
 
-def are_servers_ready(http, endpoints):
+def do_servers_answer(http, endpoints, path):
     with contextlib.suppress(httpx.TransportError):
-        return all(http.get(f"{url}/readyz").status_code == 200 for url in endpoints)
+        return all(http.get(url + path).status_code == 200 for url in endpoints)
     return False
 
 
@@ -112,6 +112,7 @@ def run_publications(deployment, cgroups, population, has_faults):
         ThreadPoolExecutor() as pool,
         contextlib.ExitStack() as stack,
     ):
+        wait_until(lambda: do_servers_answer(http, endpoints, "/v1/status"), "the cluster", 300)
         traffic = Traffic(client, http, endpoints, population.user_count)
         stack.enter_context(repeat_in_threads(sample_cluster, sample_status))
         print("| Version |", " | ".join(COLUMNS), "|")
@@ -125,7 +126,7 @@ def run_publications(deployment, cgroups, population, has_faults):
             admin.build()
             seconds = time.monotonic() - state_times.get("publishing", time.monotonic())
             disturbance.result()
-            wait_until(lambda: are_servers_ready(http, endpoints), "all servers", 300)
+            wait_until(lambda: do_servers_answer(http, endpoints, "/readyz"), "all servers", 300)
             traffic.faulty_endpoint, status = None, admin.get_status()
             memory = status["memory"]
             version_bytes = memory["table_bytes"] + memory["item_list_bytes"] + memory["unprunable_bytes"]
