@@ -37,7 +37,7 @@ enum { CORRECT, DEGRADED, STALE, REFUSED, INVALID, VERSION_DECREASED, TIMED_OUT,
 static const char *OUTCOME_NAMES[] = {"correct", "degraded", "stale", "refused", "invalid", "version_decreased", "timed_out"};
 static const double TIMEOUT = 2.0, PROBE_INTERVAL = 0.25, ROUTE_INTERVAL = 5.0, AVOID_SECONDS = 0.02;
 static const double DEGRADED_AVOID_SECONDS = 0.5;
-// As in coengage.client.retry_budget.
+// As in coengage.core.retry_budget.
 static const double RETRIES_PER_READ = 0.1, RETRY_DECAY_SECONDS = 20, RESERVED_RETRY_COUNT = 100;
 static const double FIRST_BUCKET_SECONDS = 1e-5, BUCKET_RATIO = 1.03;
 

@@ -19,7 +19,7 @@ import numpy as np
 
 from benchmarks.request_load import RequestLoad
 from coengage import AsyncClient, UnavailableError
-from coengage.client import retry_budget as client_retry_budget
+from coengage.core import retry_budget as client_retry_budget
 
 CLIENT_RATE, SECONDS, RAMP_SECONDS = 500, 35, 15
 USER_IDS = [f"user-{number}" for number in range(1500)]

@@ -15,9 +15,9 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from coengage import AsyncClient, Client, CoengageError, InvalidInputError, UnavailableError
-from coengage.client.retry_budget import RetryBudget
 from coengage.core.errors import OverloadError
 from coengage.core.ids import get_slots, hash_ids
+from coengage.core.retry_budget import RetryBudget
 from coengage.core.slots import compute_slot
 from coengage.events.decoding import decode_events
 from tests.support.waiting import wait_until_async
@@ -153,7 +153,7 @@ async def test_requests_succeed_while_one_server_works(client, servers, fault):
 @pytest.mark.parametrize("fault", ["overload", 429])
 async def test_spent_retry_budget_fails_only_shed_reads(servers, monkeypatch, fault):
     monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
-    monkeypatch.setattr("coengage.client.retry_budget.DECAY_SECONDS", 1e9)
+    monkeypatch.setattr("coengage.core.retry_budget.DECAY_SECONDS", 1e9)
     async with AsyncClient([server.url for server in servers], timeout=1000) as client:
         share_faults(servers, [fault] * 1000)
         errors = await asyncio.gather(*map(client.recommend, range(205)), return_exceptions=True)
@@ -167,8 +167,8 @@ async def test_spent_retry_budget_fails_only_shed_reads(servers, monkeypatch, fa
 
 async def test_reads_do_not_queue_while_the_retry_budget_is_spent(servers, monkeypatch):
     monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
-    monkeypatch.setattr("coengage.client.retry_budget.RETRIES_PER_READ", 0)
-    monkeypatch.setattr("coengage.client.retry_budget.DECAY_SECONDS", 1e9)
+    monkeypatch.setattr("coengage.core.retry_budget.RETRIES_PER_READ", 0)
+    monkeypatch.setattr("coengage.core.retry_budget.DECAY_SECONDS", 1e9)
     async with AsyncClient(servers[0].url, timeout=1000) as client:
         servers[0].faults = ["overload"] * 1000
         await asyncio.gather(*map(client.recommend, range(100)), return_exceptions=True)

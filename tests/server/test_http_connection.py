@@ -22,7 +22,7 @@ MAX_CONNECTIONS = 20
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
     directory = tmp_path_factory.mktemp("server")
-    with start_server(directory, serving={"client_timeout": "1s", "max_connections": MAX_CONNECTIONS}) as server:
+    with start_server(directory, serving={"client_timeout": "1s"}) as server:
         yield server
 
 
@@ -135,12 +135,23 @@ def test_a_client_that_does_not_read_is_disconnected(server, connection):
     wait_until(lambda: not is_established(), "the server to close the connection")
 
 
-def test_connections_past_the_limit_are_refused(server):
-    with contextlib.ExitStack() as stack:
-        for _ in range(MAX_CONNECTIONS):
-            stack.enter_context(HttpSocket(server.port))
-        assert "max_connections" in server.send_request("/").decode_json()["detail"]
-    wait_until(lambda: server.send_request("/").status == 200, "a free connection")
+def test_connections_past_the_limit_are_refused_while_none_is_idle(tmp_path):
+    with start_server(tmp_path, serving={"client_timeout": "1h", "max_connections": MAX_CONNECTIONS}) as server:
+        with contextlib.ExitStack() as stack:
+            for _ in range(MAX_CONNECTIONS):
+                assert stack.enter_context(HttpSocket(server.port)).send_request("/").status == 200
+            assert "max_connections" in server.send_request("/").decode_json()["detail"]
+        wait_until(lambda: server.send_request("/").status == 200, "a free connection")
+
+
+def test_a_connection_past_the_limit_evicts_the_longest_idle_one(tmp_path):
+    settings = {"client_timeout": "1s", "max_connections": 2}
+    with start_server(tmp_path, serving=settings) as server, HttpSocket(server.port) as oldest:
+        assert oldest.send_request("/").status == 200
+        with HttpSocket(server.port) as newer:
+            assert newer.send_request("/").status == 200
+            wait_until(lambda: server.send_request("/").status == 200, "an eviction")
+            assert oldest.reader.read() == b""
 
 
 def test_idle_connections_beyond_the_descriptor_limit_leave_others_a_refusal(tmp_path, monkeypatch):
@@ -148,10 +159,10 @@ def test_idle_connections_beyond_the_descriptor_limit_leave_others_a_refusal(tmp
     monkeypatch.setattr(
         subprocess, "Popen", lambda command, **options: start_process(["prlimit", "--nofile=400", *command], **options)
     )
-    with start_server(tmp_path) as server:
+    with start_server(tmp_path, serving={"client_timeout": "1h"}) as server:
         with contextlib.ExitStack() as stack:
-            for _ in range(600):
-                stack.enter_context(HttpSocket(server.port))
+            connections = [stack.enter_context(HttpSocket(server.port)) for _ in range(600)]
+            wait_until(lambda: select.select([item.socket for item in connections], [], [], 0)[0], "the first refusal")
             refusal = server.send_request("/")
             assert refusal.status == 503 and "ulimit -n" in refusal.decode_json()["detail"]
         wait_until(lambda: server.send_request("/").status == 200, "a free connection")

@@ -4,32 +4,37 @@ import random
 import socket
 import struct
 from types import SimpleNamespace
-from unittest.mock import Mock, patch
+from unittest.mock import Mock, call, patch
 
 import numpy as np
 import pytest
 import uvloop
 
 from coengage.config import Config
-from coengage.core.errors import UnavailableError
+from coengage.core import replica_choice
+from coengage.core.errors import OverloadError, UnavailableError
+from coengage.core.retry_budget import RESERVED_RETRY_COUNT, RetryBudget
 from coengage.index.formats import ITEM_IDS
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.messages import RANK_REQUESTS, READ_IDS, encode_message
 from coengage.retrieval.shard import Shard
+from coengage.roles.server.runtime.admission import MIN_CAPACITY
+from coengage.roles.server.shards import call as shard_call
 from coengage.roles.server.shards import client as shard_client
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.hedge_delay import HedgeDelay
-from coengage.roles.server.shards.peer import FRESH, READ, SHARD_PORT_OFFSET
-from coengage.roles.server.shards.service import ShardService
+from coengage.roles.server.shards.peer import AVOIDED, FRESH, HEALTHY, OVERLOADED, READ, SHARD_PORT_OFFSET, UNRESPONSIVE
+from coengage.roles.server.shards.service import MessageQueue, ShardService
 from coengage.roles.server.versions.routes import ShardRoute
 from coengage.transport.credentials import write_credentials
 from coengage.transport.peer_transport import PeerTransport
+from tests.support.clocks import use_virtual_time
 from tests.support.peer_streams import open_peer_stream
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until_async
 
 VERSION = 7
-LIVE_READ, GRAPH_READ = (bytes([kind, 0, 0, 0]) for kind in (RANK_REQUESTS, READ_IDS))  # Starts of messages.
+LIVE_READ, GRAPH_READ = (struct.pack("<HHI", kind, 0, 1) for kind in (RANK_REQUESTS, READ_IDS))  # Message headers.
 FRAME = struct.Struct("<IQqHH")
 
 
@@ -56,10 +61,11 @@ class Replica:
         return self.name + message[len(LIVE_READ) :]
 
     def create_service(self):
-        self.services.append(ShardService(self.versions, ShardClient(Config(), Mock())))
+        self.services.append(ShardService(self.versions, ShardClient(Config(), Mock()), self.queue))
         return self.services[-1]
 
     async def start(self, port=0, config=None):
+        self.queue = MessageQueue(max_wait=3600)
         listener = socket.create_server(("127.0.0.1", port))
         self.port = listener.getsockname()[1]
         self.server = await PeerTransport(config or Config()).listen(self.create_service, listener)
@@ -168,7 +174,7 @@ async def test_a_frame_may_arrive_bytewise_and_an_oversized_one_ends_the_connect
     replica = Replica(b"a", 0)
     await replica.start()
     reader, writer = await open_peer_stream(Config(), replica.port)
-    for byte in FRAME.pack(6, 9, VERSION, 0, READ) + LIVE_READ + b"??" + b"\xff" * FRAME.size:
+    for byte in FRAME.pack(10, 9, VERSION, 0, READ) + LIVE_READ + b"??" + b"\xff" * FRAME.size:
         writer.write(bytes([byte]))
         await asyncio.sleep(0.001)
     assert await reader.read() == FRAME.pack(3, 9, VERSION, 0, FRESH) + b"a??"
@@ -177,9 +183,8 @@ async def test_a_frame_may_arrive_bytewise_and_an_oversized_one_ends_the_connect
 
 
 async def test_a_lagging_reply_is_replaced_by_a_fresh_one(monkeypatch):
-    monkeypatch.setattr(shard_client, "SLOW_SECONDS", 1.0)
+    monkeypatch.setattr(shard_call, "OVERDUE_SECONDS", 1.0)
     monkeypatch.setattr("coengage.roles.server.shards.peer._AVOIDANCE_SECONDS", 0)
-    monkeypatch.setattr(shard_client, "_REORDER_INTERVAL", 0)
     fresh = Replica(b"b", 0)
     async with connect_client([Replica(b"a", 0, is_lagging=True), fresh]) as read_shards:
         await wait_for_reply(read_shards, b"b?")
@@ -239,23 +244,73 @@ async def test_a_shard_without_a_live_replica_fails_the_round(inject_fault, monk
     failing = Replica(b"b", 1)
     async with connect_client([Replica(b"a", 0)], [failing]) as read_shards:
         await read_shards()
-        monkeypatch.setattr(shard_client, "READ_TIMEOUT", 0.2)
+        monkeypatch.setattr(shard_call, "READ_TIMEOUT", 0.2)
         inject_fault(failing)
         with pytest.raises(UnavailableError, match="shard 1"):
             await read_shards()
 
 
 async def test_a_replica_with_a_degraded_pool_is_used_only_if_the_others_fail(monkeypatch):
-    monkeypatch.setattr(shard_client, "_REORDER_INTERVAL", -1)
     monkeypatch.setattr("coengage.roles.server.shards.hedge_delay._INITIAL_HEDGE_DELAY", 10)
     degraded, healthy = Replica(b"a", 0), Replica(b"b", 0)
     async with connect_client([degraded, healthy]) as read_shards:
         await wait_for_reply(read_shards, b"a?")
         monkeypatch.setattr("coengage.roles.server.shards.peer._AVOIDANCE_SECONDS", 60)
-        monkeypatch.setattr(shard_client, "_GROUP_PREFERENCE", 1e9)
         degraded.loaded.is_pool_degraded = lambda: True
         await wait_for_reply(read_shards, b"b?")
         for _ in range(20):
             assert await read_shards() == ({0: b"b?"}, False)
         healthy.stop()
         assert await read_shards() == ({0: b"a?"}, True)
+
+
+async def test_a_queue_of_messages_sheds_the_oldest_and_skips_those_of_closed_connections(monkeypatch):
+    monkeypatch.setattr("coengage.roles.server.runtime.admission.BURST_SECONDS", 0)
+    monkeypatch.setattr("coengage.roles.server.shards.service._TURN_SECONDS", 3600)
+    queue, services = MessageQueue(max_wait=0), [ShardService({}, Mock(), None) for _ in range(5)]
+    for index, service in enumerate(services):
+        service._queue, service.send_frame, service.answer_message = queue, Mock(), Mock()
+        service.transport = Mock(is_closing=Mock(return_value=index == 3))
+        service.receive_frame(index, VERSION, 0, READ, struct.pack("<HHI", RANK_REQUESTS, 0, MIN_CAPACITY // 3 + 1))
+    await asyncio.sleep(0)
+    assert [service.answer_message.called for service in services] == [False, False, True, False, True]
+    for index, service in enumerate(services):
+        assert service.send_frame.call_args_list == [call(index, VERSION, 0, OVERLOADED, b"")] * (index < 2)
+
+
+class SimulatedPeer(replica_choice.Replica):
+    """Replies with `kind` after `seconds`, and always reports `health`."""
+
+    def __init__(self, kind=FRESH, seconds=0.001, health=HEALTHY):
+        super().__init__()
+        self.kind, self.seconds, self.health, self.degraded_until, self.read_count = kind, seconds, health, 0, 0
+
+    def check_health(self, now):
+        return self.health
+
+    def send_read(self, version, shard, kind, message, callback):
+        self.read_count += 1
+        asyncio.get_running_loop().call_later(self.seconds, callback, self.kind, b"")
+
+
+async def run_calls(peers, count):
+    budget, finished_calls = RetryBudget(), asyncio.Queue()
+    for _ in range(count):
+        shard_call.ShardCall(VERSION, 0, b"", peers, budget, finished_calls.put_nowait).start(hedge_delay=0.004)
+    return [await finished_calls.get() for _ in range(count)]
+
+
+@pytest.mark.parametrize("options", [{"seconds": 1.0}, {"kind": OVERLOADED}], ids=["hedges", "shed"])
+@use_virtual_time
+async def test_repetitions_add_a_tenth_to_the_load_of_a_busy_shard(options):
+    peers = [SimulatedPeer(**options) for _ in range(4)]
+    calls = await run_calls(peers, 5000)
+    assert 5000 < sum(peer.read_count for peer in peers) <= 5500 + RESERVED_RETRY_COUNT + 1
+    assert {type(item.error) for item in calls} == {OverloadError if "kind" in options else type(None)}
+
+
+@use_virtual_time
+async def test_failover_from_a_silent_replica_needs_no_budget():
+    silent, other = SimulatedPeer(seconds=3600), SimulatedPeer(health=AVOIDED)
+    asyncio.get_running_loop().call_later(0.01, setattr, silent, "health", UNRESPONSIVE)
+    assert not any(item.error for item in await run_calls([silent, other], 5000))

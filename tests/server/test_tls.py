@@ -1,14 +1,17 @@
 """TLS on a real request process, where kernels and Python use each session in turn."""
 
 import contextlib
+import functools
 import json
 import os
 import socket
 import ssl
+import threading
 import time
 
 import pytest
 
+from coengage.roles.server.http.tls import HandshakeThread
 from coengage.roles.server.versions.routes import ShardRoute
 from coengage.transport.credentials import write_credentials
 from coengage.transport.security import TlsFiles, create_tls_context
@@ -99,3 +102,13 @@ def test_close_notify_is_answered(connect):
     connection = connect()
     connection.socket.settimeout(30)  # Shorter than `serving.idle_timeout`.
     assert connection.socket.unwrap().recv(1) == b""
+
+
+def test_begun_handshakes_go_first_and_then_the_newest():
+    handshakes, may_start, names = HandshakeThread(), threading.Event(), []
+    handshakes._executor.submit(may_start.wait)
+    for name in ("old", "begun", "new"):
+        handshakes.submit_step(functools.partial(names.append, name), is_first=name != "begun")
+    may_start.set()
+    handshakes._executor.shutdown()
+    assert names == ["begun", "new", "old"]

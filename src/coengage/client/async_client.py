@@ -433,11 +433,8 @@ class AsyncClient:
     async def _read(self, request: Request, result_type: type[Versioned], user_id: str | None = None) -> Versioned:
         # Tracking the median keeps a distant client from hedging every request.
         hedge_delay = max(READ_HEDGE_SECONDS, READ_HEDGE_FACTOR * self._median_read_seconds)
-        endpoint = self._router.acquire_endpoint(user_id)
-        try:
-            body, attempt = await self._pool.send(request, self._timeout, hedge_delay, endpoint)
-        finally:
-            self._router.release_endpoint(endpoint)
+        owners = self._router.list_owners(user_id)
+        body, attempt = await self._pool.send(request, self._timeout, hedge_delay, owners=owners)
         is_slower = time.monotonic() - attempt.started_at > self._median_read_seconds
         self._median_read_seconds *= 1.05 if is_slower else 1 / 1.05
         result = msgspec.json.decode(body, type=result_type)

@@ -17,6 +17,7 @@ from coengage.client.loop_local import LoopLocal
 from coengage.client.threads import run_in_thread
 from coengage.client.upload_progress import UploadProgress
 from coengage.core.errors import InvalidInputError, describe_option
+from coengage.core.replica_choice import Replica
 from coengage.core.write_ids import CALL_TIME_HEADER, WRITE_ID_HEADER
 
 DEFAULT_PORTS = {"http": 80, "https": 443}
@@ -202,8 +203,9 @@ class ConnectionPool:
                 response.set_exception(error)
 
 
-class Endpoint:
+class Endpoint(Replica):
     def __init__(self, url: str, api_key: str | None, ca_file: str | None) -> None:
+        super().__init__()
         self.url = url.strip().rstrip("/")
         try:
             parts = urlsplit(self.url)
@@ -223,6 +225,7 @@ class Endpoint:
         self._pools = LoopLocal(lambda: ConnectionPool(self), ConnectionPool.close_sockets)
         self.received_at = 0.0
         self.avoided_until = 0.0  # Nonzero from a failure until the next success.
+        self.is_down = False  # Whether that failure was an outage rather than overload.
         self.degraded_until = 0.0
         self._avoid_seconds = MIN_AVOID_SECONDS
 
@@ -252,7 +255,7 @@ class Endpoint:
         self.record_degradation(self.degraded_until > 0)
 
     def record_success(self) -> None:
-        self.avoided_until, self._avoid_seconds = 0.0, MIN_AVOID_SECONDS
+        self.avoided_until, self._avoid_seconds, self.is_down = 0.0, MIN_AVOID_SECONDS, False
 
     def close(self) -> None:
         self._pools.release_closed_loops()

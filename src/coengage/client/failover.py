@@ -12,7 +12,6 @@ import msgspec
 
 from coengage.client.connection import MAX_CONNECTIONS, Endpoint, Request, Response
 from coengage.client.loop_local import LoopLocal
-from coengage.client.retry_budget import RetryBudget
 from coengage.core.errors import (
     AuthenticationError,
     BatchTooLargeError,
@@ -26,6 +25,8 @@ from coengage.core.errors import (
     UnsupportedMediaTypeError,
     describe_option,
 )
+from coengage.core.replica_choice import choose_replica
+from coengage.core.retry_budget import RetryBudget
 
 RETRYABLE_STATUSES = frozenset({408, 429, 502, 503, 504})
 ERROR_TYPES: dict[int, type[CoengageError]] = {
@@ -37,6 +38,8 @@ INITIAL_BACKOFF_SECONDS = 0.01
 MAX_BACKOFF_SECONDS = 1.0
 # A server that answers other requests is busy rather than paused. Hedging would add load, so it starts this much later.
 RESPONSIVE_HEDGE_FACTOR = 10
+OUTAGE_SECONDS = 0.2  # A server that is silent for this long is down rather than busy.
+UNROUTED_CANDIDATE_COUNT = 4
 
 
 class Attempt(NamedTuple):
@@ -102,7 +105,7 @@ class EndpointPool:
             raise InvalidInputError("endpoints must hold at least one URL")
         self._endpoints = endpoints
         self._next_index = random.randrange(len(endpoints))
-        self._retry_budget = RetryBudget()
+        self._retry_budget, self._hedge_budget = RetryBudget(), RetryBudget()
         # Excess calls wait here without timers, and without hedging against each other.
         limit = MAX_CONNECTIONS // 2 * len(endpoints)
         self._semaphores = LoopLocal(lambda: {is_read: asyncio.Semaphore(limit) for is_read in (False, True)})
@@ -118,10 +121,12 @@ class EndpointPool:
         hedge_delay: float = math.inf,
         first: Endpoint | None = None,
         started_at: float | None = None,
+        owners: Sequence[Endpoint] | None = None,
     ) -> Result:
         """Return the first successful attempt. Another starts after each failure, and after `hedge_delay` seconds.
 
-        Requests with the same monotonic time in `started_at` share `timeout`.
+        Requests with the same monotonic time in `started_at` share `timeout`. A small read has `owners`, which may be
+        empty. Other servers would forward it to those, so it goes elsewhere only if all of them are down.
         """
         deadline, is_read = (started_at or time.monotonic()) + timeout, is_retrieval(request)
         semaphore = self._semaphores.get_value()[is_read]  # Refused reads must not block writes.
@@ -131,19 +136,25 @@ class EndpointPool:
             now = time.monotonic()
             if is_read:
                 self._retry_budget.record_read(now)
-            if now < deadline and (result := await self._run_attempts(request, deadline, hedge_delay, first)):
+                self._hedge_budget.record_read(now)
+            if now < deadline and (result := await self._run_attempts(request, deadline, hedge_delay, first, owners)):
                 return result
         raise UnavailableError(f"no response to {request.method} {request.target:.100} within {timeout=} s")
 
     async def _run_attempts(
-        self, request: Request, deadline: float, hedge_delay: float, first: Endpoint | None
+        self,
+        request: Request,
+        deadline: float,
+        hedge_delay: float,
+        first: Endpoint | None,
+        owners: Sequence[Endpoint] | None,
     ) -> Result | None:
         """At `deadline`, raise the last failure, or return None if there was none."""
         attempts: dict[asyncio.Future[Response], Attempt] = {}
         now = time.monotonic()
-        tried = [first or self._choose_endpoint((), now)]
+        tried = [first or self._choose_first_endpoint(owners, now)]
         tried[0].renew_avoidance()
-        attempts[tried[0].send(request)] = Attempt(tried[0], now)
+        attempts[start_attempt(tried[0], request, is_measured=owners is not None)] = Attempt(tried[0], now)
         next_attempt_at = now + hedge_delay
         failures: list[UnavailableError] = []
         base_deadline = deadline
@@ -157,7 +168,10 @@ class EndpointPool:
                         failures.append(error)
                         if not attempts and all(other in tried and not other.received_at for other in self._endpoints):
                             raise  # No server has ever answered, so the URLs are probably wrong.
-                        backoff_seconds = self._handle_failure(attempt.endpoint, failures)
+                        attempt.endpoint.record_failure()
+                        attempt.endpoint.is_down = not isinstance(error, OverloadError)
+                        candidate_count = len(self._list_candidates(owners, tried, time.monotonic()))
+                        backoff_seconds = compute_backoff(len(failures), candidate_count)
                         if self._acquire_retry(request, error):
                             next_attempt_at = time.monotonic() + backoff_seconds
                         elif not attempts:
@@ -169,12 +183,17 @@ class EndpointPool:
                     next_attempt_at = get_hedge_time(next(reversed(attempts.values())), hedge_delay, request)
                     if now < next_attempt_at:
                         continue
-                    for attempt in attempts.values():
-                        attempt.endpoint.record_failure()
+                    for endpoint, started_at in attempts.values():
+                        endpoint.record_failure()
+                        endpoint.is_down |= now - max(started_at, endpoint.received_at) > OUTAGE_SECONDS
                     hedge_delay *= 2
-                tried.append(self._choose_endpoint(tried, now, [attempt.endpoint for attempt in attempts.values()]))
-                attempts[tried[-1].send(request)] = Attempt(tried[-1], now)
-                next_attempt_at = now + hedge_delay
+                next_attempt_at, pending = now + hedge_delay, [attempt.endpoint for attempt in attempts.values()]
+                endpoint = choose_endpoint(self._list_candidates(owners, tried, now), tried, pending, now)
+                if not pending or self._acquire_hedge(
+                    request, pending, is_redundant=bool(owners) and endpoint in pending
+                ):
+                    tried.append(endpoint)
+                    attempts[start_attempt(endpoint, request, is_measured=owners is not None)] = Attempt(endpoint, now)
         finally:
             for future in attempts:
                 if not future.cancel():
@@ -187,30 +206,66 @@ class EndpointPool:
         """Only shed reads use the budget, so that an outage or a version switch fails no call, and no write is lost."""
         return not (isinstance(error, OverloadError) and is_retrieval(request)) or self._retry_budget.acquire_retry()
 
-    def _choose_endpoint(self, tried: Sequence[Endpoint], now: float, pending: Sequence[Endpoint] = ()) -> Endpoint:
-        """Rotate over the endpoints. Prefer those that this request has tried least, then those not avoided."""
-        self._next_index = (self._next_index + 1) % len(self._endpoints)
-        endpoint = self._endpoints[self._next_index]
-        if not tried and max(endpoint.avoided_until, endpoint.degraded_until) <= now:
-            return endpoint
-        return min(
-            self._endpoints,
-            key=lambda other: (
-                other in pending,
-                tried.count(other),
-                max(other.avoided_until, now),
-                other.degraded_until > now,
-                random.random(),
-            ),
-        )
+    def _acquire_hedge(self, request: Request, pending: Sequence[Endpoint], is_redundant: bool) -> bool:
+        """A hedge adds no load if the servers of the `pending` attempts are down."""
+        if not is_retrieval(request) or all(endpoint.is_down for endpoint in pending):
+            return True
+        return not is_redundant and self._hedge_budget.acquire_retry()
 
-    def _handle_failure(self, endpoint: Endpoint, failures: Sequence[UnavailableError]) -> float:
-        """Return the seconds until the next attempt: none until every endpoint has failed once more."""
-        endpoint.record_failure()
-        round_count, remainder = divmod(len(failures), len(self._endpoints))
-        if remainder:
-            return 0.0
-        return min(INITIAL_BACKOFF_SECONDS * 2 ** min(round_count, 10), MAX_BACKOFF_SECONDS) * random.uniform(0.25, 1)
+    def _list_candidates(
+        self, owners: Sequence[Endpoint] | None, tried: Sequence[Endpoint], now: float
+    ) -> Sequence[Endpoint]:
+        """Return the owners unless all are down. One that is no longer avoided gets one attempt per request."""
+        if owners and any(not owner.is_down or (owner.avoided_until <= now and owner not in tried) for owner in owners):
+            return owners
+        return self._endpoints
+
+    def _choose_first_endpoint(self, owners: Sequence[Endpoint] | None, now: float) -> Endpoint:
+        """Without owners, rotate over the endpoints. A small read compares several of them."""
+        if not (candidates := owners):
+            count = len(self._endpoints)
+            self._next_index = (self._next_index + 1) % count
+            steps = range(1 if owners is None else min(count, UNROUTED_CANDIDATE_COUNT))
+            candidates = [self._endpoints[(self._next_index + step) % count] for step in steps]
+        if healthy := [other for other in candidates if max(other.avoided_until, other.degraded_until) <= now]:
+            return choose_replica(healthy)
+        return choose_endpoint(self._list_candidates(owners, (), now), (), (), now)
+
+
+def choose_endpoint(
+    candidates: Sequence[Endpoint], tried: Sequence[Endpoint], pending: Sequence[Endpoint], now: float
+) -> Endpoint:
+    """Prefer the candidates that this request has tried least, then those that are not avoided."""
+
+    def get_rank(other: Endpoint) -> tuple[bool, int, float, bool, bool]:
+        wait = max(other.avoided_until - now, 0)
+        return other in pending, tried.count(other), wait * other.is_down, wait > 0, other.degraded_until > now
+
+    best_rank = min(map(get_rank, candidates))
+    return choose_replica([other for other in candidates if get_rank(other) == best_rank])
+
+
+def start_attempt(endpoint: Endpoint, request: Request, is_measured: bool) -> asyncio.Future[Response]:
+    """With `is_measured`, the attempt counts toward the endpoint's load and latency."""
+
+    def finish_attempt(_: object) -> None:
+        endpoint.outstanding_count -= 1
+        if not response.cancelled() and not response.exception() and response.result().status == 200:
+            endpoint.record_latency(time.monotonic() - started_at)
+
+    response, started_at = endpoint.send(request), time.monotonic()
+    if is_measured:
+        endpoint.outstanding_count += 1
+        response.add_done_callback(finish_attempt)
+    return response
+
+
+def compute_backoff(failure_count: int, candidate_count: int) -> float:
+    """Return the seconds until the next attempt: none until every candidate has failed once more."""
+    round_count, remainder = divmod(failure_count, candidate_count)
+    if remainder:
+        return 0.0
+    return min(INITIAL_BACKOFF_SECONDS * 2 ** min(round_count, 10), MAX_BACKOFF_SECONDS) * random.uniform(0.25, 1)
 
 
 def extend_deadline(deadline: float, request: Request) -> float:

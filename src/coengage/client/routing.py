@@ -1,12 +1,10 @@
-"""Sends a user's request to a server of that user's shard, which saves a round.
+"""Finds the servers of a user's shard. Any other server would forward the request to one of them.
 
 See journal/measurements/cluster/full-load.md.
 """
 
 import asyncio
-import contextlib
 import functools
-import random
 import time
 from collections.abc import Sequence
 
@@ -27,27 +25,16 @@ class ShardRouter:
     def __init__(self, endpoints: Sequence[Endpoint]) -> None:
         self._slots = dict.fromkeys(endpoints, range(0))
         self._owners: list[list[Endpoint]] = [[]] * SLOT_COUNT
-        self._outstanding_counts: dict[Endpoint | None, int] = dict.fromkeys([*endpoints, None], 0)
         self._count_since_refresh = 0
         self._next_refresh_at = 0.0
 
-    def acquire_endpoint(self, user_id: str | None) -> Endpoint | None:
-        """Return the least busy server of the user's shard, or None for any. Pass the result to `release_endpoint`."""
+    def list_owners(self, user_id: str | None) -> Sequence[Endpoint]:
+        """Return the servers of the user's shard, or none if there is no user or they are unknown."""
         now, endpoint_count = time.monotonic(), len(self._slots)
         self._count_since_refresh += endpoint_count > 1
         if self._count_since_refresh > REFRESH_REQUEST_COUNT * endpoint_count and now > self._next_refresh_at:
             self._refresh_slots(now)
-        candidates = [
-            (owner.degraded_until > now, self._outstanding_counts[owner], random.random(), owner)
-            for owner in (self._owners[compute_slot(user_id.encode())] if user_id else ())
-            if owner.avoided_until <= now
-        ]
-        endpoint = min(candidates)[-1] if candidates else None
-        self._outstanding_counts[endpoint] += 1
-        return endpoint
-
-    def release_endpoint(self, endpoint: Endpoint | None) -> None:
-        self._outstanding_counts[endpoint] -= 1
+        return self._owners[compute_slot(user_id.encode())] if user_id else ()
 
     def _refresh_slots(self, now: float) -> None:
         self._count_since_refresh, self._next_refresh_at = 0, now + REFRESH_SECONDS
@@ -57,9 +44,12 @@ class ShardRouter:
             asyncio.get_running_loop().call_later(REFRESH_SECONDS, response.cancel)
 
     def _update_slots(self, endpoint: Endpoint, response: asyncio.Future[Response]) -> None:
-        slots = range(0)
-        with contextlib.suppress(asyncio.CancelledError, OSError, ValueError):
+        try:
             slots = range(*msgspec.json.decode(response.result().body, type=Readiness).slots)
+        except asyncio.CancelledError:  # A busy server keeps its slots.
+            return
+        except (OSError, ValueError):
+            slots = range(0)
         if slots != self._slots[endpoint]:
             self._slots[endpoint] = slots
             self._owners = [

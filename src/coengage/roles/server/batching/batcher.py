@@ -1,7 +1,6 @@
 """Groups recommendation requests into batches, and sheds those that exceed the process's capacity."""
 
 import asyncio
-import math
 import time
 
 import numpy as np
@@ -11,13 +10,16 @@ from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
 from coengage.roles.server.batching.direct import DirectResponder
 from coengage.roles.server.batching.interval import BatchInterval
 from coengage.roles.server.batching.responder import LOCAL_INTERVAL, Responder
+from coengage.roles.server.batching.sender import ResponseSender
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress
+from coengage.roles.server.http.shedding import OVERLOAD_ERROR
+from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS, AdmissionRule
 
 _MAX_RUNNING_BATCHES = 2
-# A burst may queue for this long. After that, requests beyond one batch are shed, until none was for _OVERLOAD_SECONDS.
-_BACKLOG_SECONDS = 0.1
-_OVERLOAD_SECONDS = 1.0
+_OVERLOAD_BATCH_COUNT = (
+    4  # Under overload, a full queue is served in this many batches, between which peers are served.
+)
 _STALL_SECONDS = 0.03
 
 
@@ -30,11 +32,12 @@ class Batcher:
         self._connections, self._sockets = clients.connections, clients.sockets
         clients.on_queued_requests = self._request_cycle
         self._direct, self._responder = direct, responder
+        self._shedder, self._sender = clients.shedder, ResponseSender(clients)
+        self._admission = AdmissionRule(max(MAX_WAIT_SECONDS, 1.25 * clients.config.max_batch_delay))
         self._loop = asyncio.get_running_loop()
         self._interval = interval
         self._queue = clients.sockets.queue
-        self._read_at = self._checked_at = self._interval_start = self._overloaded_until = 0.0
-        self._backlog_since = math.inf
+        self._read_at = self._checked_at = self._interval_start = 0.0
         self._is_watching = self._is_scheduled = False
         self._watch_sockets(True)
 
@@ -43,6 +46,10 @@ class Batcher:
             raise OverloadError(OVERLOAD_DETAIL)
         self._queue.append_request(address, request, min_version)
         self._request_cycle()
+
+    def is_too_late(self, waiting_since: float) -> bool:
+        """Return whether a request must be refused that has waited outside the queue since that monotonic time."""
+        return self._admission.is_overloaded(now := time.monotonic()) and now - waiting_since > MAX_WAIT_SECONDS
 
     def _request_cycle(self) -> None:
         if not self._is_scheduled:
@@ -73,6 +80,9 @@ class Batcher:
 
     def _read_requests(self) -> None:
         now = time.monotonic()
+        if self._admission.is_overloaded(now):
+            length = self._queue.length + self._shedder.count_readable()
+            self._shedder.shed_sockets(self._admission.count_excess(length, now))
         self._sockets.read_requests(arrival_time=(self._read_at + now) / 2)
         self._read_at = now
         if now - self._checked_at > _STALL_SECONDS:
@@ -114,13 +124,10 @@ class Batcher:
 
     def _dispatch_requests(self) -> None:
         queue, responder, now = self._queue, self._responder, self._read_at
-        if queue.length <= MAX_BATCH_SIZE:
-            self._backlog_since = math.inf
-        elif now < self._overloaded_until or now - self._backlog_since > _BACKLOG_SECONDS:
-            self._overloaded_until = now + _OVERLOAD_SECONDS
-            self._responder.shed_batch(queue.pop_batch(queue.length - MAX_BATCH_SIZE))
-        else:
-            self._backlog_since = min(self._backlog_since, now)
+        self._sender.finish_shedding()
+        # The excess of a burst, of pipelined requests, and of the requests that Python has parsed.
+        if excess_count := self._admission.count_excess(queue.length, now):
+            self._sender.refuse_requests(queue.pop_batch(excess_count), OVERLOAD_ERROR)
         try:
             if queue.length and responder.running_count < _MAX_RUNNING_BATCHES:
                 self._answer_batch(now)
@@ -131,15 +138,18 @@ class Batcher:
         queue, responder = self._queue, self._responder
         self._interval.observe_arrivals(*self._direct.take_arrivals())
         self._interval.observe_batch(now, queue.length, responder.running_count > 0)
-        remaining_count = min(queue.length, MAX_BATCH_SIZE) - self._direct.answer_queued(MAX_BATCH_SIZE)
+        admission, length, started_at = self._admission, queue.length, time.monotonic()
+        max_count = admission.capacity // _OVERLOAD_BATCH_COUNT if admission.is_overloaded(now) else MAX_BATCH_SIZE
+        max_count = min(max_count, MAX_BATCH_SIZE)
+        remaining_count = min(length, max_count) - self._direct.answer_queued(max_count)
         if remaining_count > 0:
             responder.answer_batch(queue.pop_batch(remaining_count))
-        responder.finish_shedding()
+        admission.record_service(length - queue.length, started_at, time.monotonic(), queue.length > 0)
         self._interval.set_limit(responder.interval_limit if remaining_count > 0 else LOCAL_INTERVAL)
 
     def _schedule_cycle(self) -> None:
         # Watching the sockets again takes Linux time in proportion to their number, so a busy process polls instead.
-        is_polling = self._queue.length > 0 or self._read_at < self._overloaded_until
+        is_polling = self._queue.length > 0 or self._admission.is_overloaded(self._read_at) or self._shedder.is_active()
         seconds = self._interval.seconds
         self._is_scheduled = is_polling or seconds > 0
         self._watch_sockets(not self._is_scheduled)

@@ -71,7 +71,7 @@ def _answer_records(state: DirectState, steps: LocalSteps, records: Bytes) -> in
     if degraded_count == NOT_LOCAL:
         return 0
     count = len(records) // RECORD_SIZE
-    state.is_sent = send_responses(state.poller, records, steps.writer.vectors, True) == count
+    state.is_sent = send_responses(state.poller, records, steps.writer.vectors) == count
     state.metrics[BATCH_COLUMN] += 1
     state.metrics[DEGRADED_COLUMN] += degraded_count
     if state.is_sent:

@@ -1,8 +1,8 @@
 """Answers the requests that direct.py leaves, because they may wait for other servers or for etcd."""
 
 import asyncio
-from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections import defaultdict
+from collections.abc import Mapping
 
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.tasks import start_task
@@ -10,10 +10,11 @@ from coengage.retrieval.attributes.names import find_name_errors
 from coengage.retrieval.engine import RequestGroup
 from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import MAX_BATCH_SIZE
-from coengage.roles.server.batching.sender import OVERLOAD_ERROR, ResponseSender
+from coengage.roles.server.batching.sender import ResponseSender
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import NO_MIN_VERSION, Batch
 from coengage.roles.server.http.responses import convert_error, decode_status
+from coengage.roles.server.http.shedding import OVERLOAD_ERROR
 from coengage.roles.server.reads.failover import ReadForwarder
 from coengage.roles.server.reads.retriever import Retriever, ServingSnapshot
 from coengage.roles.server.runtime.metrics import Counter
@@ -33,8 +34,6 @@ class Responder:
         self._sender, self._metrics = ResponseSender(clients), clients.metrics
         self.interval_limit = LOCAL_INTERVAL  # For batches like the latest.
         self.running_count = 0  # Of the batches for which further batches should wait.
-        self._finished_count = 0
-        self._shed_batches: deque[tuple[int, Callable[[], None]]] = deque()  # With the `_finished_count` to wait for.
         self._waiting_counts: dict[int, int] = defaultdict(int)  # By shard.
 
     def answer_batch(self, batch: Batch) -> None:
@@ -44,26 +43,12 @@ class Responder:
         else:
             self._answer_by_version(batch)
 
-    def shed_batch(self, batch: Batch) -> None:
-        """Refuse `batch`. A call of `finish_shedding` must follow."""
-        self._shed_batches.append((self._finished_count + self.running_count, self._sender.start_shedding(batch)))
-
-    def finish_shedding(self) -> None:
-        """Send the refusals that had to wait for an earlier response on their connection, or that need Python."""
-        while self._shed_batches and self._shed_batches[0][0] <= self._finished_count:
-            self._shed_batches.popleft()[1]()
-
-    def _finish_running(self) -> None:
-        self.running_count -= 1
-        self._finished_count += 1
-        self.finish_shedding()
-
     async def _forward_batch(self, batch: Batch) -> None:
         groups = {value: batch.select_min_versions([value]) for value in batch.list_min_versions()}
         try:
             await asyncio.gather(*map(self._forward_requests, groups.values(), groups))
         finally:
-            self._finish_running()
+            self.running_count -= 1
 
     async def _forward_requests(self, batch: Batch, min_version: int) -> None:
         try:
@@ -146,8 +131,7 @@ class Responder:
             self._count_flags(degraded_count, batch.size * snapshot.is_stale())
         finally:
             self._waiting_counts[group.shard] -= batch.size
-            if is_own_shard:
-                self._finish_running()
+            self.running_count -= is_own_shard
 
     def _count_flags(self, degraded_count: int, stale_count: int) -> None:
         if degraded_count or stale_count:

@@ -2,24 +2,23 @@
 
 import ctypes
 import time
-from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.errors import OVERLOAD_DETAIL, CoengageError, OverloadError
+from coengage.core.errors import CoengageError, OverloadError
 from coengage.jit.intrinsics import get_address
 from coengage.jit.types import Array, UInt8
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_ids import RequestIdWriter
 from coengage.roles.server.http.request_queue import ARRIVAL_TIME_OFFSET, RECORD_SIZE, Batch
 from coengage.roles.server.http.responses import decode_status, encode_error_response
+from coengage.roles.server.http.shedding import OVERLOAD_ERROR
 from coengage.roles.server.http.socket_kernels import HELD_BY_SESSION
 from coengage.roles.server.runtime.metrics import Counter
 from coengage.roles.server.runtime.request_log import SLOW_SECONDS, log_response
 
 _PATH = "/v1/recommendations"
-OVERLOAD_ERROR = OverloadError(OVERLOAD_DETAIL)
 
 
 def _repeat_response(response: bytes, count: int) -> Array[int]:
@@ -36,19 +35,12 @@ class ResponseSender:
         self._request_ids = RequestIdWriter()
         self._metrics.record_latencies(Array(UInt8, b""), 1, 0)  # Compiles its kernel before the first request.
 
-    def start_shedding(self, batch: Batch) -> Callable[[], None]:
-        """Refuse `batch` from another thread. Return the function that sends the refusals which that thread can't."""
-        response = encode_error_response(OVERLOAD_ERROR)
-        vectors = _repeat_response(response, batch.size)
-        is_written = self._clients.sockets.write_in_background(batch, vectors)
-        self._metrics.increment(Counter.SHED_REQUESTS, batch.size)
-        batch.buffers.append(Array(UInt8, response))  # `vectors` point into it.
-
-        def finish_shedding() -> None:
-            is_written.result()
-            self.send_responses(batch, vectors, 503)
-
-        return finish_shedding
+    def finish_shedding(self) -> None:
+        """Complete and count the refusals of the shedding thread."""
+        if count := self._clients.shedder.finish_refusals():
+            self._metrics.increment(OVERLOAD_ERROR.status, count)
+            self._metrics.increment(Counter.SHED_REQUESTS, count)
+            log_response(_PATH, OVERLOAD_ERROR.status, b"", cause=OVERLOAD_ERROR.args[0])
 
     def send_copies(self, batch: Batch, responses: list[bytes]) -> None:
         self.send_responses(batch, _describe_responses(responses), 200)

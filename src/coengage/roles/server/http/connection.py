@@ -1,9 +1,7 @@
 """A client's connection: response order, flow control, timeouts and closing."""
 
 import asyncio
-import select
-import socket
-import struct
+import time
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from typing import NamedTuple, Protocol, cast
@@ -18,12 +16,12 @@ from coengage.roles.server.http.match_kernels import Template
 from coengage.roles.server.http.parser import HttpRequest, RequestParser
 from coengage.roles.server.http.request_queue import ReplyAddress
 from coengage.roles.server.http.responses import HttpError, ResponseEdit, convert_error, encode_error_response
+from coengage.roles.server.http.tcp_state import TcpState, read_tcp_state
 from coengage.roles.server.http.templates import RequestForm, add_form, get_template
 from coengage.roles.server.runtime.metrics import Counter
 
 MAX_PIPELINED_REQUESTS = 256
 MIN_BODY_BYTES_PER_SECOND = 16 << 10
-_TCP_INFO = struct.Struct("44xI4xI")  # `tcpi_last_data_sent` and `tcpi_last_data_recv` of `struct tcp_info`.
 _WRITE_BUFFER_BYTES = 16 << 10  # Beyond this, unsent bytes count toward the memory budget.
 
 
@@ -85,6 +83,7 @@ class HttpConnection(asyncio.Protocol):
         self._descriptor: int = (
             DESCRIPTOR_LIMIT if self._tls_session == 0 else transport.get_extra_info("socket").fileno()
         )
+        self.opened_at = time.monotonic() - self.measure_input_age()
         group.metrics.increment(Counter.CONNECTIONS)
         if not group.add_connection(self._id, self, self._transport):
             limit = f"the limit of {group.max_connections} connections"
@@ -213,7 +212,7 @@ class HttpConnection(asyncio.Protocol):
 
     def measure_input_age(self) -> float:
         """Return the seconds since Linux last received data on the socket."""
-        return 0.0 if self._transport.is_closing() else self._read_idle_times()[1]
+        return 0.0 if self._transport.is_closing() else self._read_tcp_state().input_age
 
     def measure_stall(self) -> float:
         """Return the seconds for which a stall of this process may have delayed the request that was just parsed."""
@@ -221,20 +220,14 @@ class HttpConnection(asyncio.Protocol):
         if not stall_seconds or self._transport.is_closing():
             return stall_seconds
         # A request starts after the connection's handshake or its last response.
-        return min(stall_seconds, self._read_idle_times()[0])
+        return min(stall_seconds, self._read_tcp_state().output_age)
 
-    def _read_idle_times(self) -> list[float]:
-        """Return the seconds since the last sent data, and since the last received data."""
-        info = self._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        return [milliseconds / 1000 for milliseconds in _TCP_INFO.unpack(info)]
+    def _read_tcp_state(self) -> TcpState:
+        return read_tcp_state(self._transport.get_extra_info("socket"))
 
     def has_client_closed(self) -> bool:
         """Ask the kernel, because the event loop reports the end of the input only after the last request."""
-        if self._transport.is_closing():
-            return True
-        poller = select.poll()
-        poller.register(self._transport.get_extra_info("socket"), select.POLLRDHUP)
-        return bool(poller.poll(0))
+        return self._transport.is_closing() or not self._read_tcp_state().is_established
 
     def close_between_requests(self) -> None:
         self._leave_direct_mode()
@@ -242,6 +235,20 @@ class HttpConnection(asyncio.Protocol):
             self._parser = None
             if self._response_count == self._request_count:
                 self._handle_completion()
+
+    def evict_if_idle(self) -> bool:
+        """Close the connection if it has had no request since the last `check_timeouts`. Return whether it did."""
+        if self._is_direct:
+            self._copy_direct_counts()
+        if not self.get_idle_seconds():
+            return False
+        self._leave_direct_mode()
+        self._transport.abort()
+        return True
+
+    def get_idle_seconds(self) -> float:
+        is_answered = self._response_count == self._request_count and not self._transport.get_write_buffer_size()
+        return self._idle_seconds if is_answered and self._parser and self._parser.is_idle else 0.0
 
     def check_timeouts(self, elapsed: float) -> None:
         timeout = self._group.config.client_timeout
@@ -280,7 +287,7 @@ class HttpConnection(asyncio.Protocol):
         if self._parser and self._parser.is_idle and not is_writing and not transport.is_closing():
             counts = self._request_count, self._response_count
             self._group.sockets.add_socket(
-                self._descriptor, self._id, counts, template, self._handle_mismatch, self._tls_session or 0
+                self._descriptor, self._id, counts, template, self.handle_mismatch, self._tls_session or 0
             )
             self._is_direct = True
             for sequence in list(self._body_sizes):  # A kernel will send these responses.
@@ -288,6 +295,8 @@ class HttpConnection(asyncio.Protocol):
             self._update_reading()
 
     def _leave_direct_mode(self) -> None:
+        if self._is_direct:
+            self._group.shedder.reclaim_socket(self._descriptor)
         if self._is_direct:
             self._copy_direct_counts()
             self._group.sockets.remove_socket(self._descriptor)
@@ -299,7 +308,8 @@ class HttpConnection(asyncio.Protocol):
         if request_count > self._request_count:
             self._request_count, self._parsed_count, self._idle_seconds = request_count, 0, 0.0
 
-    def _handle_mismatch(self, data: bytes) -> None:
+    def handle_mismatch(self, data: bytes) -> None:
+        """End the direct mode, and parse the input that a kernel has read but could not match."""
         if not data:
             self._group.defer_detachment(self._leave_direct_mode)
             return

@@ -12,6 +12,7 @@ from coengage.config.serving import ServingConfig
 from coengage.core.errors import OverloadError
 from coengage.roles.server.http.direct_sockets import DirectSockets
 from coengage.roles.server.http.listener import RESERVED_DESCRIPTOR_COUNT
+from coengage.roles.server.http.shedding import ShedConnection, SocketShedder
 from coengage.roles.server.http.stalls import StallMonitor
 from coengage.roles.server.runtime.metrics import SharedMetrics
 
@@ -19,9 +20,10 @@ MEMORY_BUDGET_BYTES = 512 << 20
 _DRAIN_GRACE_SECONDS = 1.0
 _DETACHMENTS_PER_ITERATION = 16  # More than are accepted per iteration.
 _MAX_REFUSED_CONNECTIONS = 64
+_CHECKS_PER_ITERATION = 256
 
 
-class Connection(Protocol):
+class Connection(ShedConnection, Protocol):
     """The methods of a client connection that its group and the batcher call."""
 
     def forget_template(self) -> None: ...
@@ -30,7 +32,9 @@ class Connection(Protocol):
 
     def close_between_requests(self) -> None: ...
 
-    def send_response(self, sequence: int, response: bytes) -> None: ...
+    def get_idle_seconds(self) -> float: ...
+
+    def evict_if_idle(self) -> bool: ...
 
     def has_backlog(self) -> bool: ...
 
@@ -62,18 +66,26 @@ class ConnectionGroup:
         self.connections: dict[int, Connection] = {}
         self.connection_ids = itertools.count(1)
         self.sockets = DirectSockets()
+        self.shedder = SocketShedder(self.sockets, self.connections)
         self.read_memory, self.write_memory = MemoryBudget(), MemoryBudget()  # Separate, so that reads stop no write.
         self.stalls = StallMonitor()
         self.is_draining = False
         self.on_queued_requests: Callable[[], None] = lambda: None  # The batcher sets this.
         self._refused: dict[int, asyncio.Transport] = {}  # By connection ID, oldest first.
+        self._idle_connections: list[Connection] = []  # At the last check, with the longest idle one last.
         self._detachments: deque[Callable[[], None]] = deque()
 
     def add_connection(self, connection_id: int, connection: Connection, transport: asyncio.Transport) -> bool:
-        """Return False past `max_connections`. The newest such connections stay open, to deliver their refusals."""
+        """Past `max_connections`, evict the longest idle connection, or return False if none is idle.
+
+        The newest refused connections stay open, to deliver their refusals.
+        """
         self.connections[connection_id] = connection
         if len(self.connections) - len(self._refused) <= self.max_connections:
             return True
+        while self._idle_connections:
+            if self._idle_connections.pop().evict_if_idle():
+                return True
         self._refused[connection_id] = transport
         for excess_transport in list(self._refused.values())[:-_MAX_REFUSED_CONNECTIONS]:
             excess_transport.abort()
@@ -105,8 +117,15 @@ class ConnectionGroup:
         interval = self.config.client_timeout / 10
         while True:
             await asyncio.sleep(interval)
-            for connection in list(self.connections.values()):
+            idle_connections = []
+            for index, connection in enumerate(list(self.connections.values()), 1):
                 connection.check_timeouts(interval)
+                # A connection's first check may directly follow a request.
+                if (idle_seconds := connection.get_idle_seconds()) > interval:
+                    idle_connections.append((idle_seconds, -index, connection))
+                if index % _CHECKS_PER_ITERATION == 0:
+                    await asyncio.sleep(0)
+            self._idle_connections = [connection for *_, connection in sorted(idle_connections)]
 
     async def drain_connections(self) -> None:
         """End each connection with `Connection: close` in its next response, or once it has stayed idle.

@@ -3,7 +3,7 @@
 import select
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
 
 from coengage.jit.memory import allocate_array
 from coengage.jit.system_calls import EVENT_SIZE
@@ -15,11 +15,13 @@ from coengage.roles.server.http.request_queue import (
     MAX_INPUT_BYTES,
     MAX_QUEUE_LENGTH,
     Batch,
+    QueueMemory,
     RequestQueue,
     create_batch,
 )
 from coengage.roles.server.http.socket_kernels import (
     ALL_READ,
+    EVENT_MASK,
     HAS_MORE_EVENTS,
     Poller,
     match_buffer,
@@ -29,26 +31,27 @@ from coengage.roles.server.http.socket_kernels import (
 )
 
 DESCRIPTOR_LIMIT = 1 << 16
-_EVENT_CAPACITY = 2048
-_EVENT_MASK = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
+_EVENT_CAPACITY = 1 << 14
+
+
+def create_poller(queue: QueueMemory, **fields: Any) -> Poller:
+    buffer, ciphertext = allocate_array(UInt8, MAX_INPUT_BYTES), allocate_array(UInt8, OUTPUT_CAPACITY)
+    return Poller(queue=queue, buffer=buffer, ciphertext=ciphertext, **fields)
 
 
 class DirectSockets:
     def __init__(self) -> None:
         self.epoll, self.queue = select.epoll(), RequestQueue()
-        self.poller = Poller(
+        self.poller = create_poller(
+            self.queue.memory,
             epoll=self.epoll.fileno(),
             clients=allocate_array(Client, DESCRIPTOR_LIMIT),
+            owners=allocate_array(int, DESCRIPTOR_LIMIT),
             events=allocate_array(UInt8, _EVENT_CAPACITY * EVENT_SIZE),
-            buffer=allocate_array(UInt8, MAX_INPUT_BYTES),
             buffer_client=Client(descriptor=DESCRIPTOR_LIMIT),
-            ciphertext=allocate_array(UInt8, OUTPUT_CAPACITY),
-            queue=self.queue.memory,
         )
         self._clients, self._buffer = self.poller.clients.values, self.poller.buffer.values.data
         self._registrations: dict[int, tuple[Template, Callable[[bytes], None]]] = {}
-        self._executor = ThreadPoolExecutor(1)
-        self._background_write: Future[bool] | None = None
         # Calls without work compile the kernels before the first request.
         template = Template()
         set_template(self.poller, 0, template)
@@ -71,21 +74,18 @@ class DirectSockets:
         tls_session: int = 0,
     ) -> None:
         """`counts` is as in `get_counts`. `on_mismatch` gets the unmatched input, and must remove the socket."""
-        self._wait_for_background_write()
         self._clients[descriptor] = connection_id, descriptor, *counts, tls_session, 0
         set_template(self.poller, descriptor, template)
         self._registrations[descriptor] = template, on_mismatch
-        self.epoll.register(descriptor, _EVENT_MASK)
+        self.epoll.register(descriptor, EVENT_MASK)
 
     def remove_socket(self, descriptor: int) -> None:
-        self._wait_for_background_write()
         self.epoll.unregister(descriptor)
         self._clients[descriptor] = 0
         del self._registrations[descriptor]
 
     def get_counts(self, descriptor: int) -> tuple[int, int]:
         """Return the numbers of the socket's received requests and sent responses."""
-        self._wait_for_background_write()
         _, _, request_count, response_count, *_ = self._clients.item(descriptor)
         return request_count, response_count
 
@@ -112,19 +112,6 @@ class DirectSockets:
         queue.adopt_records()
         return queue.length - initial_length, data[size:]
 
-    def write_responses(self, batch: Batch, vectors: Array[int], may_encrypt: bool = True) -> bool:
+    def write_responses(self, batch: Batch, vectors: Array[int]) -> bool:
         """Send what is possible of the (address, size) pairs in `vectors`, in place. Return whether that was all."""
-        return send_responses(self.poller, batch.data, vectors, may_encrypt) == batch.size
-
-    def write_in_background(self, batch: Batch, vectors: Array[int]) -> Future[bool]:
-        """Run `write_responses` in a thread, except for TLS sessions, which only one thread may use.
-
-        The event loop may write meanwhile, because only the holder of a socket's next response writes to it.
-        """
-        self._background_write = self._executor.submit(self.write_responses, batch, vectors, may_encrypt=False)
-        return self._background_write
-
-    def _wait_for_background_write(self) -> None:
-        if self._background_write:
-            self._background_write.result()
-            self._background_write = None
+        return send_responses(self.poller, batch.data, vectors) == batch.size

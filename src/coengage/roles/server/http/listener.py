@@ -6,9 +6,11 @@ SO_REUSEPORT assigns by hash, which is uneven for the few, long-lived connection
 import asyncio
 import contextlib
 import errno
+import math
 import os
 import socket
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -17,12 +19,18 @@ import structlog
 
 from coengage.core.errors import CoengageError
 from coengage.core.tasks import start_task
+from coengage.roles.server.http.tcp_state import read_tcp_state
+from coengage.roles.server.runtime.admission import BURST_SECONDS
 from coengage.roles.server.runtime.shared_memory import SharedFile, map_shared_file
 
 RESERVED_DESCRIPTOR_COUNT = 64  # No connection gets these, so that a process can still load a version.
 _BACKLOG = 65535
-# These limit a burst of connections to about a sixth of a busy process's time, however long its loop iterations are.
-_MIN_ACCEPT_COUNT, _MAX_ACCEPT_COUNT, _ACCEPTS_PER_SECOND = 8, 32, 500
+# While connections wait, they get this share of the process's time, and these seconds per iteration of the event loop.
+_TIME_SHARE, _MIN_TURN_SECONDS, _MAX_TURN_SECONDS = 0.1, 0.0003, 0.003
+_SETUP_SECONDS = 0.0002  # The later cost of a connection's transport, first request and closing.
+_MAX_WAITING_COUNT = 4096
+_MIN_BACKLOG = 32  # With fewer waiting connections, a closed one is served, because its client may still read.
+_MIN_CLIENT_TIMEOUT = 0.02
 _logger = structlog.get_logger(__name__)
 
 
@@ -72,15 +80,25 @@ def _wrap_descriptor(descriptor: int) -> socket.socket:
     return sock
 
 
+def _get_descriptor_limit() -> int:
+    return os.sysconf("SC_OPEN_MAX") - RESERVED_DESCRIPTOR_COUNT
+
+
 class Acceptor:
-    """Calls `serve` with each connection that is assigned to this process."""
+    """Calls `serve` with each connection that is assigned to this process.
+
+    Linux's queue of connections is first in, first out, so a long one holds only those whose clients have timed out.
+    Accepting is cheap. So this moves them to its own queue, and serves the newest first.
+    """
 
     def __init__(
         self, handles: ListenerHandles, process_index: int, serve: Callable[[socket.socket], Awaitable[object]]
     ) -> None:
         self._process_index = process_index
         self._serve = serve
-        self._read_times: dict[Callable[[], None], float] = {}
+        self._waiting: deque[tuple[socket.socket, float, bool]] = deque()  # With the accept time, and if assigned.
+        self._is_accepting = self._is_scheduled = False
+        self._backlog_at = math.inf  # The end of the last turn, if that left connections waiting.
         self._loop = asyncio.get_running_loop()
         self._listener = _wrap_descriptor(handles.listener)
         self._inbox = _wrap_descriptor(handles.inboxes[process_index][0])
@@ -93,18 +111,19 @@ class Acceptor:
         self._resume_accepting()
 
     def _resume_accepting(self) -> None:
-        self._rotation[self._process_index] = True
-        self._loop.add_reader(self._listener, self._repeat_while_ready, self._accept_connection)
-        self._loop.add_reader(self._inbox, self._repeat_while_ready, self._receive_connection)
+        self._rotation[self._process_index] = self._is_accepting = True
+        self._loop.add_reader(self._listener, self._schedule_turn)
+        self._loop.add_reader(self._inbox, self._schedule_turn)
 
     def stop(self) -> None:
-        self._rotation[self._process_index] = False
+        self._rotation[self._process_index] = self._is_accepting = False
         self._loop.remove_reader(self._listener)
 
     def close_listener(self) -> None:
         """Serve the waiting connections, and have Linux refuse later ones, which a proxy then sends elsewhere."""
         self.stop()
-        connections = []
+        connections = [connection for connection, *_ in self._waiting]
+        self._waiting.clear()
         with contextlib.suppress(OSError):  # None is waiting, or another process has closed the listener.
             while True:
                 connections.append(self._listener.accept()[0])
@@ -113,26 +132,65 @@ class Acceptor:
         for connection in connections:
             self._start_connection(connection)
 
-    def _repeat_while_ready(self, read_socket: Callable[[], None]) -> None:
-        now = time.monotonic()
-        count = int(_ACCEPTS_PER_SECOND * (now - self._read_times.pop(read_socket, now)))
-        with contextlib.suppress(BlockingIOError, ConnectionAbortedError):
-            for _ in range(min(max(count, _MIN_ACCEPT_COUNT), _MAX_ACCEPT_COUNT)):
-                read_socket()
-            self._read_times[read_socket] = now  # Only while connections are waiting.
+    def _schedule_turn(self) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._loop.call_soon(self._run_turn)
 
-    def _accept_connection(self) -> None:
+    def _run_turn(self) -> None:
+        self._is_scheduled, now = False, time.monotonic()
+        deadline = now + min(max(_TIME_SHARE * (now - self._backlog_at), _MIN_TURN_SECONDS), _MAX_TURN_SECONDS)
+        has_more = True
+        while has_more and now < deadline:
+            has_more = self._make_space(now) and self._receive_connection(now) | self._accept_connection(now)
+            now = time.monotonic()
+        deadline = max(deadline, now + _SETUP_SECONDS)
+        while self._waiting and time.monotonic() < deadline:
+            deadline -= _SETUP_SECONDS * self._start_newest()
+        self._backlog_at = time.monotonic() if self._waiting or has_more else math.inf
+        if self._waiting:
+            self._schedule_turn()
+
+    def _make_space(self, now: float) -> bool:
+        """Return whether another connection may wait. In a full queue, it replaces the oldest after a burst."""
+        if not self._waiting:
+            return True
+        is_short_of_descriptors = self._waiting[-1][0].fileno() >= _get_descriptor_limit() - RESERVED_DESCRIPTOR_COUNT
+        if len(self._waiting) < _MAX_WAITING_COUNT and not is_short_of_descriptors:
+            return True
+        if now - self._waiting[0][1] < BURST_SECONDS:
+            return False
+        self._waiting.popleft()[0].close()
+        return True
+
+    def _start_newest(self) -> bool:
+        """Return False if its client has gone."""
+        connection, _, is_assigned = self._waiting.pop()
+        if len(self._waiting) >= _MIN_BACKLOG:
+            state = read_tcp_state(connection)
+            if not state.is_established and state.input_age >= _MIN_CLIENT_TIMEOUT:
+                connection.close()
+                return False
+        if is_assigned:
+            self._start_connection(connection)
+        else:
+            self._assign_connection(connection)
+        return True
+
+    def _accept_connection(self, now: float) -> bool:
+        if not self._is_accepting:
+            return False
         try:
-            connection, _ = self._listener.accept()
+            self._waiting.append((self._listener.accept()[0], now, False))
         except (BlockingIOError, ConnectionAbortedError):
-            raise
+            return False
         except OSError as error:  # Such as the system's limit on open files.
             self.stop()
             if error.errno != errno.EINVAL:  # Otherwise another process has closed the listener.
                 _logger.warning("cannot accept connections", error=str(error))
                 self._loop.call_later(1.0, self._resume_accepting)
-            raise BlockingIOError from error
-        self._assign_connection(connection)
+            return False
+        return True
 
     def _assign_connection(self, connection: socket.socket) -> None:
         process_count, previous = len(self._outboxes), self._rotation[-1]
@@ -147,14 +205,17 @@ class Acceptor:
                 return
         self._start_connection(connection)
 
-    def _receive_connection(self) -> None:
-        with contextlib.suppress(BlockingIOError):
-            for descriptor in socket.recv_fds(self._inbox, 1, 1)[1]:
-                self._start_connection(socket.socket(fileno=descriptor))
+    def _receive_connection(self, now: float) -> bool:
+        try:
+            descriptors = socket.recv_fds(self._inbox, 1, 1)[1]
+        except BlockingIOError:
+            return False
+        self._waiting.extend((socket.socket(fileno=descriptor), now, True) for descriptor in descriptors)
+        return True
 
     def _start_connection(self, connection: socket.socket) -> None:
         # A new descriptor is the lowest free one. Only unfinished handshakes get this far: other clients get 503 first.
-        if connection.fileno() >= os.sysconf("SC_OPEN_MAX") - RESERVED_DESCRIPTOR_COUNT:
+        if connection.fileno() >= _get_descriptor_limit():
             connection.close()
         else:
             start_task(self._serve_connection(connection))

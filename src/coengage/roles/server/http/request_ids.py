@@ -19,7 +19,7 @@ _as_io_vectors = define_cast(Array[_IoVector])
 
 
 @compile_entry
-def _copy_responses(records: Bytes, vectors: Array[int], prefix: Bytes, target: Bytes) -> int:
+def copy_with_request_ids(records: Bytes, vectors: Array[int], prefix: Bytes, target: Bytes) -> int:
     """Copy each response whose record has a request ID, and clear that ID. Return the size of those that didn't fit."""
     missing_size = 0
     for row in range(len(records) // RECORD_SIZE):
@@ -48,7 +48,7 @@ class RequestIdWriter:
 
     def add_request_ids(self, records: Bytes, vectors: Array[int]) -> None:
         """Point `vectors` at copies that have the header, and are valid until the next call."""
-        missing_size = _copy_responses(records, vectors, self._prefix, self._buffer)
+        missing_size = copy_with_request_ids(records, vectors, self._prefix, self._buffer)
         self._extra_buffer = allocate_array(UInt8, missing_size) if missing_size else None
         if self._extra_buffer:
-            _copy_responses(records, vectors, self._prefix, self._extra_buffer)
+            copy_with_request_ids(records, vectors, self._prefix, self._extra_buffer)

@@ -6,8 +6,8 @@ See journal/decisions/requests/request-path.md.
 import select
 
 from coengage.jit.arrays import as_uint32, get_array_address
-from coengage.jit.intrinsics import compile_entry, compile_helper
-from coengage.jit.system_calls import EVENT_SIZE, SEND_FLAGS, epoll_wait, recv, send, writev
+from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
+from coengage.jit.system_calls import EPOLL_CTL_MOD, EVENT_SIZE, SEND_FLAGS, epoll_ctl, epoll_wait, recv, send, writev
 from coengage.jit.types import Array, Bytes, Struct
 from coengage.roles.server.http.match_kernels import Client, Template, match_requests
 from coengage.roles.server.http.openssl import MAX_RECORD_BYTES, decrypt_input, encrypt_output, return_output
@@ -21,7 +21,9 @@ from coengage.roles.server.http.request_queue import (
 
 _EVENT_DATA_OFFSET = EVENT_SIZE - 8
 _MAX_VECTOR_COUNT = 1024  # IOV_MAX
-_READABLE = select.EPOLLIN
+READABLE = select.EPOLLIN
+EVENT_MASK = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
+OWNED_BY_LOOP, SHED, OWNED_BY_THREAD = range(3)  # See shedding.py.
 ALL_READ, HAS_MORE_EVENTS = -1, -2
 HELD_BY_SESSION = -1  # The size in the vector of a response whose unsent end is already encrypted.
 
@@ -29,6 +31,7 @@ HELD_BY_SESSION = -1  # The size in the vector of a response whose unsent end is
 class Poller(Struct):
     epoll: int
     clients: Array[Client]  # By file descriptor. An unused one has `connection_id` 0.
+    owners: Array[int]  # By file descriptor.
     events: Bytes
     next_event: int  # The events from here to `event_count` remain from the last epoll_wait call.
     event_count: int
@@ -41,6 +44,43 @@ class Poller(Struct):
     queue: QueueMemory
 
 
+@compile_inline
+def decode_event(event: Bytes) -> tuple[int, int]:
+    """Return the flags and the descriptor."""
+    return int(as_uint32(event)[0]), int(as_uint32(event[_EVENT_DATA_OFFSET:])[0])
+
+
+@compile_helper
+def repeat_event(poller: Poller, event: Bytes) -> None:
+    """Have a later epoll_wait call report the socket again, if it is still readable."""
+    as_uint32(event)[0] = EVENT_MASK
+    epoll_ctl(poller.epoll, EPOLL_CTL_MOD, decode_event(event)[1], get_array_address(event))
+
+
+@compile_entry
+def poll_sockets(poller: Poller) -> int:
+    """Return the number of remaining events, oldest first. Fetch new ones if none remains."""
+    if poller.next_event >= poller.event_count:
+        count = epoll_wait(poller.epoll, get_array_address(poller.events), len(poller.events) // EVENT_SIZE, 0)
+        poller.next_event, poller.event_count = 0, max(count, 0)
+    return poller.event_count - poller.next_event
+
+
+@compile_helper
+def receive_input(poller: Poller, flags: int, descriptor: int, arrival_time: float) -> bool:
+    """Append the socket's matching requests to the queue. Return False if the event loop must take the socket."""
+    client, max_size = poller.clients[descriptor], len(poller.buffer) - MAX_RECORD_BYTES
+    size = max(0, recv(descriptor, get_array_address(poller.buffer), max_size, 0))
+    # Events are edge-triggered, so a socket that may have more to read, or its end, must go to the event loop.
+    is_drained = 0 < size < max_size and flags == READABLE
+    if client.tls_session:
+        size, is_data = decrypt_input(client.tls_session, poller.buffer, size)
+        is_drained &= is_data
+    matched_size = match_requests(client, poller.buffer[:size], poller.queue, arrival_time)
+    poller.unmatched_start, poller.unmatched_end = matched_size, size
+    return matched_size == size and is_drained
+
+
 @compile_entry
 def receive_requests(poller: Poller, free_count: int, arrival_time: float) -> int:
     """Append the requests of readable sockets to the queue, until `free_count` is reached or its `ids` are nearly full.
@@ -51,31 +91,19 @@ def receive_requests(poller: Poller, free_count: int, arrival_time: float) -> in
         return poller.unmatched_descriptor
     queue = poller.queue
     end_row = queue.end_row + free_count
-    if poller.next_event >= poller.event_count:
-        capacity = len(poller.events) // EVENT_SIZE
-        poller.next_event, poller.event_count = (
-            0,
-            epoll_wait(poller.epoll, get_array_address(poller.events), capacity, 0),
-        )
+    poll_sockets(poller)
     while poller.next_event < poller.event_count:
         if queue.end_row >= end_row or queue.id_size > len(queue.ids) - MAX_DECODED_INPUT_BYTES:
             return HAS_MORE_EVENTS
         event = poller.events[EVENT_SIZE * poller.next_event :]
         poller.next_event += 1
-        flags, descriptor = as_uint32(event)[0], as_uint32(event[_EVENT_DATA_OFFSET:])[0]
-        client = poller.clients[descriptor]
-        if client.connection_id == 0:  # It was removed after the epoll_wait call.
+        flags, descriptor = decode_event(event)
+        if poller.clients[descriptor].connection_id == 0:  # It was removed after the epoll_wait call.
             continue
-        max_size = len(poller.buffer) - MAX_RECORD_BYTES
-        size = max(0, recv(descriptor, get_array_address(poller.buffer), max_size, 0))
-        # Events are edge-triggered, so a socket that may have more to read, or its end, must go to the event loop.
-        is_drained = 0 < size < max_size and flags == _READABLE
-        if client.tls_session:
-            size, is_data = decrypt_input(client.tls_session, poller.buffer, size)
-            is_drained &= is_data
-        matched_size = match_requests(client, poller.buffer[:size], queue, arrival_time)
-        if matched_size < size or not is_drained:
-            poller.unmatched_descriptor, poller.unmatched_start, poller.unmatched_end = descriptor, matched_size, size
+        if poller.owners[descriptor] != OWNED_BY_LOOP:
+            repeat_event(poller, event)
+        elif not receive_input(poller, flags, descriptor, arrival_time):
+            poller.unmatched_descriptor = descriptor
             return descriptor
     return ALL_READ
 
@@ -147,7 +175,7 @@ def _send_plain(client: Client, vectors: Array[int]) -> int:
 
 
 @compile_entry
-def send_responses(poller: Poller, records: Bytes, vectors: Array[int], may_encrypt: bool) -> int:
+def send_responses(poller: Poller, records: Bytes, vectors: Array[int]) -> int:
     """Send each record's response, and advance its `struct iovec` in `vectors` past the sent bytes.
 
     Return the number of complete responses. One that is out of order, or not for one of the clients, is skipped.
@@ -159,7 +187,7 @@ def send_responses(poller: Poller, records: Bytes, vectors: Array[int], may_encr
         count = _count_sendable(client, records[RECORD_SIZE * row :])
         own_vectors = vectors[2 * row : 2 * (row + count)]
         row += max(1, count)
-        if count == 0 or (client.tls_session and not may_encrypt):
+        if count == 0:
             continue
         if client.tls_session:
             complete_count = _send_encrypted(client, own_vectors, poller.ciphertext)

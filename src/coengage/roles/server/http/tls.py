@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import ssl
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, cast
 
 from coengage.config.cluster import SecurityConfig
@@ -44,13 +46,31 @@ def read_public_certificate(security: SecurityConfig) -> PublicCertificate | Non
     return certificate
 
 
+class HandshakeThread:
+    """Runs the steps of handshakes, each of which can take as long as a hundred requests.
+
+    Handshakes that have begun go first, and the newest of each kind, whose clients are the least likely to time out.
+    """
+
+    def __init__(self) -> None:
+        self._executor = ThreadPoolExecutor(1)
+        self._first_steps: list[Callable[[], None]] = []
+        self._later_steps: list[Callable[[], None]] = []
+
+    def submit_step(self, step: Callable[[], None], is_first: bool) -> None:
+        (self._first_steps if is_first else self._later_steps).append(step)
+        self._executor.submit(lambda: (self._later_steps or self._first_steps).pop()())
+
+
 class TlsTransport(asyncio.Transport, asyncio.Protocol):
     """The protocol of a TCP transport, and the transport of `protocol`, whose timeouts also cover the handshake."""
 
-    def __init__(self, context: ssl.SSLContext, protocol: asyncio.Protocol) -> None:
+    def __init__(self, context: ssl.SSLContext, protocol: asyncio.Protocol, handshakes: HandshakeThread) -> None:
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._session, self._session_address = create_session(context, self._incoming, self._outgoing)
-        self._protocol = protocol
+        self._protocol, self._handshakes, self._loop = protocol, handshakes, asyncio.get_running_loop()
+        self._held_input: bytes | None = None  # Not None while the handshake thread owns the session.
+        self._has_begun = self._is_lost = False
         self._early_data: bytes | None = b""  # What was written before the end of the handshake, and then None.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -58,17 +78,52 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
         self._protocol.connection_made(self)
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._is_lost = True
         self._protocol.connection_lost(error)
         del self._protocol  # Breaks the reference cycle, which would keep OpenSSL's buffers until a collection.
 
     def data_received(self, data: bytes) -> None:
+        if self._held_input is not None:
+            self._held_input += data
+            self._transport.pause_reading()
+            return
         self._incoming.write(data)
+        if self._early_data is None:
+            self._read_records()
+        else:
+            self._held_input = b""
+            self._handshakes.submit_step(self._run_handshake_step, is_first=not self._has_begun)
+            self._has_begun = True
+
+    def _run_handshake_step(self) -> None:
+        if self._is_lost:
+            return
+        try:
+            self._session.do_handshake()
+        except ssl.SSLError as error:
+            self._loop.call_soon_threadsafe(self._finish_handshake_step, type(error))
+        else:
+            self._loop.call_soon_threadsafe(self._finish_handshake_step, None)
+
+    def _finish_handshake_step(self, error_type: type[ssl.SSLError] | None) -> None:
+        held_input, self._held_input = self._held_input or b"", None
+        if self.is_closing():
+            return
+        self._flush_output()
+        if held_input:
+            self._transport.resume_reading()
+        if error_type is None:
+            early_data, self._early_data = self._early_data, None
+            self.write(early_data or b"")
+            self.data_received(held_input)
+        elif error_type is not ssl.SSLWantReadError:
+            self.close()
+        elif held_input:
+            self.data_received(held_input)
+
+    def _read_records(self) -> None:
         records, is_open = list[bytes](), True
         try:
-            if self._early_data is not None:
-                self._session.do_handshake()
-                early_data, self._early_data = self._early_data, None
-                self.write(early_data)
             while is_open and (self._incoming.pending or not records):
                 records.append(self._session.read(MAX_RECORD_BYTES))
                 is_open = bool(records[-1])
@@ -102,11 +157,11 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
             self.abort()
 
     def close(self) -> None:
-        if not self._transport.is_closing():
+        if self._early_data is None and not self._transport.is_closing():
             with contextlib.suppress(ssl.SSLError):  # The client's own close_notify is not awaited.
                 self._session.unwrap()
             self._flush_output()
-            self._transport.close()
+        self._transport.close()
 
     def _flush_output(self) -> None:
         if (ciphertext := self._outgoing.read()) and not self._transport.is_closing():

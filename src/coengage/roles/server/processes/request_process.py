@@ -32,7 +32,7 @@ from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT
 from coengage.roles.server.http.listener import Acceptor, ListenerHandles
 from coengage.roles.server.http.route import RouteTable
-from coengage.roles.server.http.tls import PublicCertificate, TlsTransport
+from coengage.roles.server.http.tls import HandshakeThread, PublicCertificate, TlsTransport
 from coengage.roles.server.processes.control_channel import ControlChannel
 from coengage.roles.server.processes.kernel_compiler import can_fill_kernel_cache, compile_all_kernels
 from coengage.roles.server.processes.main_requests import MainProcessClient
@@ -45,7 +45,7 @@ from coengage.roles.server.runtime.metrics import SharedMetrics
 from coengage.roles.server.runtime.node_state import NodeState
 from coengage.roles.server.runtime.shared_memory import map_shared_file
 from coengage.roles.server.shards.client import ShardClient
-from coengage.roles.server.shards.service import ShardService
+from coengage.roles.server.shards.service import MessageQueue, ShardService
 from coengage.roles.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
 from coengage.roles.server.versions.routes import ShardRoute
 from coengage.transport.peer_transport import PeerTransport
@@ -97,7 +97,7 @@ class RequestProcess:
         configure_logging(config.node.name)
         metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
         metrics.register_process()
-        self._shards = ShardClient(config, metrics)
+        self._shards, self._peer_messages = ShardClient(config, metrics), MessageQueue()
         retriever = Retriever(config, settings.node_state, self._versions, self._shards, self._confirm_version)
         self._forwarder = ReadForwarder(config)
         self._clients = ConnectionGroup(metrics, config.serving)
@@ -110,7 +110,7 @@ class RequestProcess:
         self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, metrics)
         self._peer_router = PeerRouter(retriever, reads)
         self._tls_context = settings.certificate.create_context() if settings.certificate else None
-        self._peer_transport = PeerTransport(config)
+        self._peer_transport, self._handshakes = PeerTransport(config), HandshakeThread()
         self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
         self._peer_acceptor = Acceptor(settings.shard_listener, process_index, self._serve_peer)
         self._failover_acceptor = Acceptor(settings.failover_listener, process_index, self._serve_lagging_peer)
@@ -174,15 +174,17 @@ class RequestProcess:
         return bool(result)
 
     async def _serve_client(self, connection: socket.socket) -> None:
-        client = HttpConnection(self._clients, self._router)
-        protocol: asyncio.Protocol = TlsTransport(self._tls_context, client) if self._tls_context else client
+        protocol: asyncio.Protocol = HttpConnection(self._clients, self._router)
+        if self._tls_context:
+            protocol = TlsTransport(self._tls_context, protocol, self._handshakes)
         await asyncio.get_running_loop().connect_accepted_socket(lambda: protocol, connection)
 
     async def _serve_lagging_peer(self, connection: socket.socket) -> None:
         await self._peer_transport.accept(lambda: HttpConnection(self._clients, self._peer_router), connection)
 
     async def _serve_peer(self, connection: socket.socket) -> None:
-        await self._peer_transport.accept(lambda: ShardService(self._versions, self._shards), connection)
+        service = ShardService(self._versions, self._shards, self._peer_messages)
+        await self._peer_transport.accept(lambda: service, connection)
 
 
 async def _run_process(control_socket: socket.socket) -> None:

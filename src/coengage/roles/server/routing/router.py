@@ -6,6 +6,7 @@ from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 
 from coengage.core.errors import (
+    OVERLOAD_DETAIL,
     AuthenticationError,
     CoengageError,
     OverloadError,
@@ -56,6 +57,8 @@ class Router:
             with contextlib.suppress(AuthenticationError, PermissionDeniedError):
                 self.access.check_access(route.scopes, request.headers)
                 connection.learn_template(request, *arguments)
+            if sequence == 0 and self.batcher.is_too_late(connection.opened_at):
+                raise OverloadError(OVERLOAD_DETAIL)
             self.batcher.submit_request(connection.get_reply_address(sequence), *arguments)
         elif route.runner == "read":
             connection.stream_response(sequence, request, self._answer_read(route, request))

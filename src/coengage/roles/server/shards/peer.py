@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import TypeAlias
 
 from coengage.core.clock import read_clock
+from coengage.core.replica_choice import Replica
 from coengage.core.rows import Buffer
 from coengage.core.tasks import start_task
 from coengage.roles.server.runtime.frames import FrameProtocol
@@ -16,14 +17,13 @@ from coengage.transport.peer_transport import PeerTransport
 SHARD_PORT_OFFSET = 1
 PING, READ = range(2)  # Kinds of request frames.
 # Kinds of reply frames. A LAGGING replica trails the log, and a DEGRADED one only the activities of some shard.
-FRESH, DEGRADED, LAGGING, REFUSED = range(4)
-# Called with the shard, and the reply's kind and payload. A lost connection counts as REFUSED.
-ReplyCallback: TypeAlias = Callable[[int, int, Buffer], None]
+FRESH, DEGRADED, LAGGING, REFUSED, OVERLOADED = range(5)
+# Called with the reply's kind and payload. A lost connection counts as REFUSED.
+ReplyCallback: TypeAlias = Callable[[int, Buffer], None]
 
-# In order of preference. An AVOIDED peer is new, or has recently refused a read or reported lag.
-HEALTHY, SLOW, AVOIDED, UNRESPONSIVE = range(4)
-SLOW_SECONDS = 0.025  # For this long, waiting for an overdue fresh reply is preferred to a degraded response.
-_LATENCY_SMOOTHING = 0.2
+# In order of preference. An AVOIDED peer is new, or has recently refused or shed a read or reported lag.
+HEALTHY, OVERDUE, AVOIDED, UNRESPONSIVE = range(4)
+OVERDUE_SECONDS = 0.025  # For this long, waiting for an overdue fresh reply is preferred to a degraded response.
 _CONNECT_TIMEOUT = 2.0
 _SILENCE_TIMEOUT = 5.0  # A new connection recovers from a partition sooner than TCP's retransmission does.
 _AVOIDANCE_SECONDS = 0.25
@@ -45,19 +45,19 @@ class _Connection(FrameProtocol):
         self._peer.fail_calls()
 
 
-class ShardPeer:
+class ShardPeer(Replica):
     def __init__(self, address: str, transport: PeerTransport, hedge_delay: HedgeDelay) -> None:
         """`address` is the "host:port" of the peer's file service."""
+        super().__init__()
         self._host, _, port = address.rpartition(":")
         self._port = int(port) + SHARD_PORT_OFFSET
         self._transport = transport
         self._hedge_delay = hedge_delay
-        self.mean_latency = 0.0
         self.degraded_until = 0.0  # Until then, the other replicas are preferred.
         self._connection: _Connection | None = None
         self._is_connecting = False
         self._call_ids = itertools.count()
-        self._calls: dict[int, tuple[int, ReplyCallback, float]] = {}  # Shard, callback and send time.
+        self._calls: dict[int, tuple[ReplyCallback, float]] = {}  # With the send time, or 0 before the connection.
         self._unsent_frames: list[tuple[int, int, int, int, Buffer]] = []
         self._silent_since = 0.0  # Meaningful only while calls are outstanding.
         self._avoided_until = 0.0
@@ -69,8 +69,8 @@ class ShardPeer:
                 self.send_read(0, 0, PING, b"", lambda *_: None)
             return UNRESPONSIVE
         overdue_seconds = now - self._silent_since - self._hedge_delay.seconds if self._calls else 0
-        if overdue_seconds < SLOW_SECONDS:
-            return AVOIDED if now < self._avoided_until else SLOW if overdue_seconds > 0 else HEALTHY
+        if overdue_seconds < OVERDUE_SECONDS:
+            return AVOIDED if now < self._avoided_until else OVERDUE if overdue_seconds > 0 else HEALTHY
         if overdue_seconds > _SILENCE_TIMEOUT:
             self.close()
         return UNRESPONSIVE
@@ -80,7 +80,8 @@ class ShardPeer:
         if not self._calls:
             self._silent_since = now
         call_id = next(self._call_ids)
-        self._calls[call_id] = shard, callback, now
+        self._calls[call_id] = callback, now if self._connection else 0.0
+        self.outstanding_count = len(self._calls)
         if self._connection:
             self._connection.send_frame(call_id, version, shard, kind, message)
             return
@@ -95,19 +96,20 @@ class ShardPeer:
         self._avoided_until = 0.0 if kind in (FRESH, DEGRADED) else received_at + _AVOIDANCE_SECONDS
         if kind == DEGRADED:
             self.degraded_until = received_at + _AVOIDANCE_SECONDS
-        shard, callback, sent_at = self._calls.pop(call_id)
-        latency = min(received_at - sent_at, 4 * self._hedge_delay.seconds)
-        self.mean_latency += _LATENCY_SMOOTHING * (latency - self.mean_latency)
-        self._hedge_delay.observe_latency(latency)
-        callback(shard, kind, payload)
+        callback, sent_at = self._calls.pop(call_id)
+        self.outstanding_count = len(self._calls)
+        if sent_at and kind not in (REFUSED, OVERLOADED):
+            self.record_latency(received_at - sent_at)
+            self._hedge_delay.observe_latency(received_at - sent_at)
+        callback(kind, payload)
 
     def fail_calls(self) -> None:
-        calls, self._calls = self._calls, {}
+        calls, self._calls, self.outstanding_count = self._calls, {}, 0
         self._connection, self._is_connecting = None, False
         self._unsent_frames.clear()
         self._avoided_until = read_clock() + _AVOIDANCE_SECONDS
-        for shard, callback, _ in calls.values():
-            callback(shard, REFUSED, b"")
+        for callback, _ in calls.values():
+            callback(REFUSED, b"")
 
     def use_connection(self, connection: _Connection) -> None:
         self._connection, self._is_connecting = connection, False

@@ -1,34 +1,97 @@
 """Answers the messages that other servers send to this server's shard port."""
 
+import asyncio
+import time
+from collections import deque
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import structlog
 
 from coengage.core.errors import UnavailableError
 from coengage.retrieval.messages import RANK_REQUESTS, Exchange, get_message_kind, reads_live_state
+from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS, AdmissionRule
 from coengage.roles.server.runtime.frames import FrameProtocol
 from coengage.roles.server.shards.client import ShardClient
-from coengage.roles.server.shards.peer import DEGRADED, FRESH, LAGGING, PING, REFUSED
+from coengage.roles.server.shards.peer import DEGRADED, FRESH, LAGGING, OVERLOADED, PING, REFUSED
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
+_MAX_MESSAGE_WAIT = MAX_WAIT_SECONDS / 2  # Its requests have already waited in their sender's queue.
+_TURN_SECONDS = 0.006  # More than a batch of the own clients takes, because a sender has already spent time on these.
 logger = structlog.get_logger(__name__)
+
+
+class _Message(NamedTuple):
+    service: "ShardService"
+    call: tuple[int, int, int]  # The call ID, the version and the shard.
+    payload: memoryview
+
+    @property
+    def request_count(self) -> int:
+        """The `count` of its MessageHeader. Another kind of message serves one request."""
+        return int.from_bytes(self.payload[4:8], "little") if get_message_kind(self.payload) == RANK_REQUESTS else 1
+
+
+class MessageQueue:
+    """The messages of all peers. They take turns with the process's other work, and the oldest are shed."""
+
+    def __init__(self, max_wait: float = _MAX_MESSAGE_WAIT) -> None:
+        self._admission = AdmissionRule(max_wait)
+        self._messages: deque[_Message] = deque()
+        self._request_count = 0
+        self._loop = asyncio.get_running_loop()
+
+    def append_message(self, message: _Message) -> None:
+        if not self._messages:
+            self._loop.call_soon(self._run_turn)
+        self._messages.append(message)
+        self._request_count += message.request_count
+
+    def _pop_message(self) -> _Message:
+        message = self._messages.popleft()
+        self._request_count -= message.request_count
+        return message
+
+    def _run_turn(self) -> None:
+        started_at = now = time.monotonic()
+        kept_count = self._request_count - self._admission.count_excess(self._request_count, now)
+        while self._request_count - self._messages[0].request_count > kept_count:
+            message = self._pop_message()
+            message.service.send_frame(*message.call, OVERLOADED, b"")
+        initial_count = self._request_count
+        try:
+            while self._messages and now - started_at < _TURN_SECONDS:
+                service, call, payload = self._pop_message()
+                if not service.transport.is_closing():
+                    service.answer_message(call, payload)
+                now = time.monotonic()
+        finally:
+            self._admission.record_service(initial_count - self._request_count, started_at, now, bool(self._messages))
+            if self._messages:
+                self._loop.call_soon(self._run_turn)
 
 
 class ShardService(FrameProtocol):
     """One accepted connection."""
 
-    def __init__(self, versions: Mapping[int, LoadedVersion], shards: ShardClient) -> None:
+    def __init__(self, versions: Mapping[int, LoadedVersion], shards: ShardClient, queue: MessageQueue) -> None:
         super().__init__()
-        self._versions, self._shards = versions, shards
+        self._versions, self._shards, self._queue = versions, shards, queue
 
     def receive_frame(self, call_id: int, version: int, shard: int, kind: int, payload: memoryview) -> None:
+        if kind == PING:
+            self.send_frame(call_id, version, shard, FRESH, b"")
+        else:
+            self._queue.append_message(_Message(self, (call_id, version, shard), payload))
+
+    def answer_message(self, call: tuple[int, int, int], payload: memoryview) -> None:
+        _, version, shard = call
         loaded, is_live = self._versions.get(version), reads_live_state(payload)
-        if kind == PING or loaded is None or loaded.shard != shard or (is_live and not loaded.is_replayed()):
-            self.send_frame(call_id, version, shard, FRESH if kind == PING else REFUSED, b"")
+        if loaded is None or loaded.shard != shard or (is_live and not loaded.is_replayed()):
+            self.send_frame(*call, REFUSED, b"")
             return
         is_degraded = get_message_kind(payload) == RANK_REQUESTS and loaded.is_pool_degraded()
         reply_kind = LAGGING if is_live and loaded.is_lagging() else DEGRADED if is_degraded else FRESH
-        call = call_id, version, shard
         self._shards.start_exchange(version, self._send_reply(call, reply_kind, loaded.engine.answer(payload)))
 
     def _send_reply(self, call: tuple[int, int, int], kind: int, exchange: Exchange[bytes]) -> Exchange[None]:

@@ -1,4 +1,4 @@
-"""Limits the load that retries add to overloaded servers. See journal/decisions/clients/client.md."""
+"""Limits the load that retries and hedges add to overloaded servers. See journal/decisions/clients/client.md."""
 
 import math
 

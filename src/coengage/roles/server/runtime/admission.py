@@ -1,0 +1,55 @@
+"""The rule by which every queue of a request process sheds load. See journal/decisions/requests/overload.md."""
+
+import math
+
+MAX_WAIT_SECONDS = 0.02
+MIN_CAPACITY = 128  # More than the Python client's outstanding reads per server.
+BURST_SECONDS = 0.1
+_OVERLOAD_SECONDS = 0.25  # Without it, the queue would refill for BURST_SECONDS after each refusal.
+_AVERAGING_SECONDS = 0.05
+_INITIAL_REQUEST_SECONDS = 40e-6
+
+
+class AdmissionRule:
+    """A queue holds the requests that it can serve within `max_wait` seconds, and more for up to BURST_SECONDS.
+
+    Its capacity follows the measured service rate. So it counts the cost of its requests, the time that the process
+    spends on its other queues, and a slow machine.
+    """
+
+    def __init__(self, max_wait: float = MAX_WAIT_SECONDS) -> None:
+        self._max_wait = max_wait
+        self._seconds, self._count = _AVERAGING_SECONDS, _AVERAGING_SECONDS / _INITIAL_REQUEST_SECONDS
+        self._busy_since = self._backlog_since = math.inf
+        self._overloaded_until = -math.inf
+
+    @property
+    def capacity(self) -> int:
+        return max(MIN_CAPACITY, int(self._max_wait * self._count / self._seconds))
+
+    def is_overloaded(self, now: float) -> bool:
+        return now < self._overloaded_until
+
+    def record_service(self, count: int, started_at: float, now: float, has_backlog: bool) -> None:
+        """Record that `count` requests were served. With `has_backlog`, the time until the next call counts too."""
+        if not count:
+            return
+        seconds = now - min(started_at, self._busy_since)
+        decay = math.exp(-min(seconds / _AVERAGING_SECONDS, 1))
+        self._seconds, self._count = decay * self._seconds + seconds, decay * self._count + count
+        self._busy_since = now if has_backlog else math.inf
+
+    def count_excess(self, length: int, now: float) -> int:
+        """Return how many of `length` waiting requests must be refused."""
+        excess_count = length - self.capacity
+        if excess_count <= 0:
+            self._backlog_since = math.inf
+            return 0
+        self._backlog_since = min(self._backlog_since, now)
+        elapsed = now - self._backlog_since
+        # The service rate of a large backlog is known only after a part of it was served.
+        remaining_seconds = excess_count * self._seconds / self._count if elapsed > self._max_wait else 0.0
+        if not self.is_overloaded(now) and elapsed + remaining_seconds < BURST_SECONDS:
+            return 0
+        self._overloaded_until = now + _OVERLOAD_SECONDS
+        return excess_count
