@@ -20,13 +20,13 @@ LATENCY_LIMIT_MS = 50
 CATEGORY_COUNT = 11  # An item's category is its number modulo this prime, which is independent of its topic.
 
 
-def compile_program(name):
+def compile_program(name, *linker_options):
     """Return the executable of this directory's C program `name`."""
     source_path = Path(__file__).with_name(f"{name}.c")
     executable_path = source_path.parent / "bin" / name
     if not executable_path.exists() or executable_path.stat().st_mtime < source_path.stat().st_mtime:
         executable_path.parent.mkdir(exist_ok=True)
-        subprocess.run(["cc", "-O3", "-o", executable_path, source_path, "-lm"], check=True)
+        subprocess.run(["cc", "-O3", "-o", executable_path, source_path, "-lm", *linker_options], check=True)
     return executable_path
 
 
