@@ -56,3 +56,10 @@ def test_a_short_queue_is_never_shed():
     for second in range(10):
         rule.record_service(1, second, second + 1, has_backlog=True)
         assert rule.count_excess(MIN_CAPACITY, second + 1) == 0
+
+
+def test_bursts_between_which_the_queue_empties_are_not_shed():
+    queue = SimulatedQueue(20e-6)
+    for _ in range(20):
+        queue.length += round(0.04 * queue.capacity)
+        assert queue.run_load(0, 0.04)[1] == 0

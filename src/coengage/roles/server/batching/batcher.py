@@ -17,9 +17,7 @@ from coengage.roles.server.http.shedding import OVERLOAD_ERROR
 from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS, AdmissionRule
 
 _MAX_RUNNING_BATCHES = 2
-_OVERLOAD_BATCH_COUNT = (
-    4  # Under overload, a full queue is served in this many batches, between which peers are served.
-)
+_OVERLOAD_BATCH_COUNT = 4  # An overloaded queue is served in this many batches, between which other work runs.
 _STALL_SECONDS = 0.03
 
 
@@ -139,8 +137,8 @@ class Batcher:
         self._interval.observe_arrivals(*self._direct.take_arrivals())
         self._interval.observe_batch(now, queue.length, responder.running_count > 0)
         admission, length, started_at = self._admission, queue.length, time.monotonic()
-        max_count = admission.capacity // _OVERLOAD_BATCH_COUNT if admission.is_overloaded(now) else MAX_BATCH_SIZE
-        max_count = min(max_count, MAX_BATCH_SIZE)
+        batch_count = _OVERLOAD_BATCH_COUNT if admission.is_overloaded(now) else 1
+        max_count = min(admission.capacity // batch_count, MAX_BATCH_SIZE)
         remaining_count = min(length, max_count) - self._direct.answer_queued(max_count)
         if remaining_count > 0:
             responder.answer_batch(queue.pop_batch(remaining_count))

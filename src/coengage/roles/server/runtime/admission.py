@@ -5,7 +5,7 @@ import math
 MAX_WAIT_SECONDS = 0.02
 MIN_CAPACITY = 128  # More than the Python client's outstanding reads per server.
 BURST_SECONDS = 0.1
-_OVERLOAD_SECONDS = 0.25  # Without it, the queue would refill for BURST_SECONDS after each refusal.
+_OVERLOAD_SECONDS = 0.1  # Without it, the queue would refill for BURST_SECONDS after each refusal.
 _AVERAGING_SECONDS = 0.05
 _INITIAL_REQUEST_SECONDS = 40e-6
 
@@ -32,12 +32,12 @@ class AdmissionRule:
 
     def record_service(self, count: int, started_at: float, now: float, has_backlog: bool) -> None:
         """Record that `count` requests were served. With `has_backlog`, the time until the next call counts too."""
-        if not count:
-            return
         seconds = now - min(started_at, self._busy_since)
         decay = math.exp(-min(seconds / _AVERAGING_SECONDS, 1))
         self._seconds, self._count = decay * self._seconds + seconds, decay * self._count + count
-        self._busy_since = now if has_backlog else math.inf
+        self._busy_since = now
+        if not has_backlog:
+            self._busy_since = self._backlog_since = math.inf
 
     def count_excess(self, length: int, now: float) -> int:
         """Return how many of `length` waiting requests must be refused."""
