@@ -70,11 +70,13 @@ and link its successor from its first paragraph.
 
 - [One kernel from socket to socket](decisions/requests/direct-responses.md)
 - [What a server that can't read the log answers](decisions/requests/lagging-server.md)
+- [Overload removes work](decisions/requests/overload.md)
 - [Batching, shard reads and overload](decisions/requests/request-batching.md)
 - [The request kernel](decisions/requests/request-kernel.md)
 - [From the socket to the engine and back](decisions/requests/request-path.md)
 - [The other ways to request recommendations](decisions/requests/request-styles.md)
 - [One route table, and one budget for reads](decisions/requests/route-table.md)
+- [Choosing a replica](decisions/requests/slow-replicas.md)
 - [Typed kernel arguments](decisions/requests/typed-kernels.md)
 
 ### Publication
