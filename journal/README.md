@@ -59,6 +59,7 @@ and link its successor from its first paragraph.
 
 - [The capacity model](decisions/memory/capacity-model.md)
 - [Pruned item lists on every server](decisions/memory/pruned-lists.md)
+- [IDs in binary cells](decisions/memory/id-cells.md)
 - [Where a request reads its lists](decisions/memory/read-placement.md)
 - [Declared memory](decisions/memory/declared-memory.md)
 - [Serving files and rounds](decisions/memory/serving-files.md)

@@ -37,10 +37,11 @@ def test_encoded_files_are_valid(tmp_path, shard_count):
         ("item-lists-0-128", "item_lists.blocks", 1, 60_000, "row 0 of item_lists"),
         ("item-lists-0-128", "item_lists.blocks", 3, 2000, "row 0 of item_lists"),
         ("item-lists-0-128", "item_lists.words", 1, 700, "of item_lists"),
-        ("item-ids-0-128", "item_ids.cells", 1, 9, "malformed ID"),
+        ("item-ids-0-128", "item_ids.cells", slice(6), 255, "malformed ID"),
+        ("item-ids-0-128", "item_ids.codes", 0, 2**32 - 1, "wrong degrees"),
         ("item-ids-0-128", "item_ids.directory", 3, 10**6, "wrong directory"),
         ("users-0-128", "user_ids.codes", 0, 6, "wrong codes"),
-        ("users-0-128", "user_ids.shape", 1, 250, "wrong slots"),
+        ("users-0-128", "user_ids.slots", 0, 250, "wrong slots"),
     ],
 )
 def test_malformed_file_is_rejected(tmp_path, file_name, array_name, position, value, message):

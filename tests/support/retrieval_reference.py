@@ -17,7 +17,6 @@ from coengage.config.events import get_type_mask, get_weight_unit
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.index import formats
-from coengage.index.formats import NO_INDEX
 from coengage.index.lists import create_coding, decode_list
 from coengage.index.shard_files import ShardFiles
 from coengage.retrieval.requests import ALL_SOURCES, FALLBACK, U2I2I, U2U2I, Request
@@ -77,10 +76,18 @@ class ReferenceGraph:
 
     def _read_id(self, table, index):
         arrays, row = self._locate_row(table, index)
-        text = arrays["cells"][row * arrays["shape"][0] :].data
-        if text[:2] == b"\0\0":
-            text = text[int.from_bytes(text[2:8], "little") :]
-        return str(text[2 : 2 + int.from_bytes(text[:2], "little") % 0x8000], "utf-8")
+        template, alphabet = arrays["template"].tolist(), arrays["alphabet"].tolist()
+        chunks = [template[start : start + 16] for start in range(0, len(template), 16)]
+        sizes = [math.ceil(chunk.count(0) / (2 if alphabet else 1)) for chunk in chunks]
+        cell, text = arrays["cells"][row * max(sum(sizes), 6) :].data, []
+        if cell[:2] == b"\xff\xff":
+            cell = cell[int.from_bytes(cell[2:6], "little") :]
+            return str(cell[2 : 2 + int.from_bytes(cell[:2], "little") % 0x8000], "utf-8")
+        for chunk, size in zip(chunks, sizes, strict=True):
+            data, cell = cell[:size], cell[size:]
+            symbols = (alphabet[byte >> shift & 15] for byte in data for shift in (0, 4)) if alphabet else iter(data)
+            text += [byte or next(symbols) for byte in chunk]
+        return bytes(text).rstrip(b"\0").decode()
 
     def _find_node(self, table, node_id):
         """Return the index (or None) and the codes."""
@@ -89,8 +96,8 @@ class ReferenceGraph:
         if index not in indexes or self.read_id(table, index) != node_id:
             return None, []
         arrays, row = self._locate_row(table, index)
-        codes = arrays["codes"][row].tolist()[: 1 if table == formats.ITEM_IDS else None]
-        while codes and codes[-1] == NO_INDEX:
+        codes = [code % 2**20 for code in arrays["codes"][row].tolist()]
+        while codes and codes[-1] == 2**20 - 1:
             codes.pop()
         return index, codes
 

@@ -1,5 +1,7 @@
 """Encoders of serving files (see formats.py). Each returns the arrays of one file."""
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -9,30 +11,38 @@ from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import SLOT_BITS
 from coengage.graph.aggregation import EventFingerprints, Histories
-from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, write_id
 from coengage.index.formats import (
+    CLUSTER_BITS,
+    CLUSTER_MASK,
     CODE_COUNT,
     FORMAT_VERSION,
     FUSED_POPULAR_LENGTH,
     ITEM_COUNTS_NAME,
+    LARGE_DEGREE,
     MAX_ITEM_COUNT,
     NO_INDEX,
     ItemCounts,
 )
 from coengage.index.histories import create_history_entries, encode_histories
+from coengage.index.id_cells import encode_cells, get_cell_format
 from coengage.index.lists import encode_lists
-from coengage.jit.arrays import as_int64
-from coengage.jit.intrinsics import compile_entry
-from coengage.jit.types import Array, Bytes, UInt8
+from coengage.jit.memory import CACHE_LINE_SIZE
 
 VIRAL_DEGREE = 100_000  # An item with more engagers says nothing about a new user's cluster.
-_INLINE_ID_SHARE = 0.95
-_IDS_PER_BUCKET = 2
+_MIN_IDS_PER_BUCKET = 2
 
 
 def encode_item_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32], degrees: NDArray[np.uint32]) -> Arrays:
-    columns = np.stack([np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes), degrees], axis=1)
-    return _name_tables(first_index, ids.row_count, item_ids=_encode_id_table(ids, columns))
+    clusters = np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes)
+    return _name_tables(
+        first_index, ids.row_count, item_ids=encode_id_table(ids) | encode_item_codes(clusters, degrees)
+    )
+
+
+def encode_item_codes(clusters: NDArray[np.uint32], degrees: NDArray[np.uint32]) -> dict[str, NDArray[Any]]:
+    words = np.minimum(degrees, LARGE_DEGREE).astype(np.uint32) << CLUSTER_BITS | clusters & CLUSTER_MASK
+    rows = np.flatnonzero(degrees >= LARGE_DEGREE).astype(np.uint32)
+    return {"codes": words[:, None], "large_degree_rows": rows, "large_degrees": degrees[rows].astype(np.uint32)}
 
 
 def encode_item_lists(
@@ -47,7 +57,8 @@ def encode_item_counts(indexes: range, counts: ItemCounts) -> Arrays:
 
 
 def encode_user_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32]) -> Arrays:
-    return _name_tables(first_index, ids.row_count, user_ids=_encode_id_table(ids, codes[:, :CODE_COUNT]))
+    table = encode_id_table(ids) | {"codes": np.ascontiguousarray(codes[:, :CODE_COUNT], np.uint32)}
+    return _name_tables(first_index, ids.row_count, user_ids=table)
 
 
 def encode_user_lists(
@@ -109,43 +120,22 @@ def _name_tables(first_index: int, row_count: int, **tables: Arrays) -> Arrays:
     return arrays
 
 
-@compile_entry
-def _pack_cells(cells: Bytes, cell_size: int, offsets: Array[int], data: Bytes) -> None:
-    overflow = cell_size * (len(offsets) - 1)
-    for row in range(len(offsets) - 1):
-        cell, id_bytes = cells[cell_size * row :], data[offsets[row] : offsets[row + 1]]
-        if ID_HEADER_SIZE + len(id_bytes) <= cell_size:
-            write_id(cell, id_bytes)
-        else:
-            as_int64(cell)[0] = (overflow - cell_size * row) << 16
-            overflow += write_id(cells[overflow:], id_bytes)
-
-
-def _choose_cell_size(ids: Rows) -> tuple[int, int]:
-    """Return the size of a cell, and that of all cells and of the IDs that don't fit theirs."""
-    sizes = ID_HEADER_SIZE + np.diff(ids.offsets)
-    cell_size = -(-int(np.quantile(sizes, _INLINE_ID_SHARE)) // COPY_SIZE) * COPY_SIZE
-    return cell_size, cell_size * ids.row_count + int(sizes[sizes > cell_size].sum())
-
-
-def _encode_id_table(ids: Rows, codes: NDArray[np.uint32]) -> Arrays:
+def encode_id_table(ids: Rows) -> dict[str, NDArray[Any]]:
+    """Return the arrays of an ID table, except those of the codes."""
     if ids.row_count == 0:
         return {}
     hashes = hash_rows(ids, 0)
     if np.any(hashes[1:] < hashes[:-1]):
         raise InvalidInputError("ids must be ordered by hash")
-    cell_size, total_size = _choose_cell_size(ids)
-    cells = np.zeros(total_size + COPY_SIZE, np.uint8)
-    _pack_cells(Array(UInt8, cells), cell_size, Array.convert(int, ids.offsets), Array(UInt8, ids.data))
-
+    table = encode_cells(ids)
+    ids_per_bucket = max(CACHE_LINE_SIZE // get_cell_format(table).cell_size, _MIN_IDS_PER_BUCKET)
     first_slot, last_slot = get_slots(hashes[[0, -1]]).tolist()
     slot_count = last_slot - first_slot + 1
-    buckets_per_slot = ids.row_count // (slot_count * _IDS_PER_BUCKET) + 1
+    buckets_per_slot = ids.row_count // (slot_count * ids_per_bucket) + 1
     fractions = (hashes >> np.uint64(32)).astype(np.int64) - (first_slot << (32 - SLOT_BITS))
     buckets = (fractions * buckets_per_slot) >> (32 - SLOT_BITS)
     return {
-        "shape": np.array([cell_size, first_slot, slot_count], np.int64),
-        "cells": cells,
+        **table,
+        "slots": np.array([first_slot, slot_count], np.int64),
         "directory": compute_offsets(np.bincount(buckets, minlength=slot_count * buckets_per_slot)).astype(np.uint32),
-        "codes": np.ascontiguousarray(codes, np.uint32),
     }

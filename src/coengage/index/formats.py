@@ -5,10 +5,9 @@ A file holds parts of one or more tables. A part covers a contiguous index range
 
 - A row table has int64 `offsets` into the bytes of `data`. histories.py defines its rows.
 - lists.py defines the tables of item, user and cluster lists.
-- An ID table has fixed-width `cells`, so that reading an ID is one cache miss. A cell holds an encoded ID, or a zero
-  header and the 48-bit distance to an encoded ID after the last cell. `directory` maps hash buckets to rows, and
-  `shape` is (cell size, first slot, slot count). A row of `codes` has a user's clusters, or an item's cluster
-  and its degree.
+- An ID table has the arrays of id_cells.py. `directory` maps hash buckets to rows, and `slots` is the first slot and
+  the slot count. A row of `codes` has a user's clusters, or one word with an item's degree above CLUSTER_BITS bits of
+  its cluster. From LARGE_DEGREE on, the degree is in `large_degrees`, and the item's row in `large_degree_rows`.
 - `item_counts` has the columns of an ItemCounts for the items with the most recent engagements.
 """
 
@@ -28,7 +27,9 @@ ITEM_COUNTS_NAME = "item_counts"
 
 NO_INDEX = rows.NO_INDEX
 CODE_COUNT = 4  # A user's home cluster and probe clusters.
-ITEM_CODE_COLUMN, ITEM_DEGREE_COLUMN = range(2)
+CLUSTER_BITS = 20
+CLUSTER_MASK = (1 << CLUSTER_BITS) - 1  # Also the value of these bits without a cluster.
+LARGE_DEGREE = NO_INDEX >> CLUSTER_BITS
 # A 32-bit item key is an index, or else the item count plus the number of an item that the version does not know.
 MAX_ITEM_COUNT = 3 << 30
 ROW_PADDING = 80  # Bytes after the last row, because kernels read 16 entries at a time.

@@ -5,11 +5,12 @@ import itertools
 import numpy as np
 
 from coengage.core.slots import SLOT_BITS, SLOT_COUNT
-from coengage.index.encoded_ids import are_ids_equal, get_encoded_size, get_slot, hash_id
-from coengage.index.formats import NO_INDEX
+from coengage.index.encoded_ids import get_encoded_size, get_slot, hash_id
+from coengage.index.formats import CLUSTER_BITS, CLUSTER_MASK, LARGE_DEGREE, NO_INDEX
+from coengage.index.id_cells import CellFormat, get_cell_format, has_id
 from coengage.index.lists import ListCoding, create_coding, locate_list, prefetch_block
 from coengage.index.shard_files import FilePart, ShardFiles
-from coengage.jit.arrays import as_int64, as_uint16, prefetch_element
+from coengage.jit.arrays import prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline, is_likely
 from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt16, UInt32
 
@@ -18,7 +19,7 @@ LOOKUP_BLOCK_LENGTH = 64  # IDs whose cache misses overlap.
 _NO_PART = -1
 _ROUTE_BITS = 11
 _ELEMENTS = {"data": UInt8, "cells": UInt8, "offsets": int, "directory": UInt32, "codes": UInt32}
-_ELEMENTS |= {"blocks": UInt16, "words": UInt32}
+_ELEMENTS |= {"blocks": UInt16, "words": UInt32, "large_degree_rows": UInt32, "large_degrees": UInt32}
 
 
 class Part(Struct):
@@ -28,6 +29,7 @@ class Part(Struct):
     first_index: int
     shard: int
     cell_size: int
+    cell_format: CellFormat
     cells: Bytes
     offsets: Array[int]
     data: Bytes
@@ -38,6 +40,8 @@ class Part(Struct):
     buckets_per_slot: int
     codes: Array[UInt32]
     code_count: int
+    large_degree_rows: Array[UInt32]
+    large_degrees: Array[UInt32]
 
 
 class Table(Struct):
@@ -89,8 +93,9 @@ def _describe_part(file_part: FilePart) -> Part:
     arrays = file_part.arrays
     fields = {name: Array[int](element, arrays[name]) for name, element in _ELEMENTS.items() if name in arrays}
     part = Part(first_index=file_part.first_index, end_index=file_part.end_index, shard=LOCAL, **fields)
-    if "shape" in arrays:
-        part.cell_size, part.first_slot, slot_count = arrays["shape"].tolist()
+    if "cells" in arrays:
+        part.cell_format, (part.first_slot, slot_count) = get_cell_format(arrays), arrays["slots"].tolist()
+        part.cell_size = part.cell_format.cell_size
         part.buckets_per_slot, part.code_count = (len(part.directory) - 1) // slot_count, arrays["codes"].shape[1]
     return part
 
@@ -133,8 +138,15 @@ def get_cell(part: Part, index: int) -> Bytes:
 
 
 @compile_inline
-def get_cell_id(cell: Bytes) -> Bytes:
-    return cell if as_uint16(cell)[0] != 0 else cell[as_int64(cell)[0] >> 16 :]
+def get_degree(part: Part, index: int) -> int:
+    """Return the number of an item's users."""
+    row, start, end = index - part.first_index, 0, len(part.large_degrees)
+    if part.codes[row] >> CLUSTER_BITS != LARGE_DEGREE:
+        return part.codes[row] >> CLUSTER_BITS
+    while end - start > 1:
+        middle = (start + end) >> 1
+        start, end = (middle, end) if part.large_degree_rows[middle] <= row else (start, middle)
+    return part.large_degrees[start]
 
 
 @compile_helper
@@ -156,15 +168,18 @@ def find_nodes(table: Table, encoded_ids: Bytes, lookups: Array[Lookup]) -> int:
         lookup = lookups[number]
         if lookup.part_number != _NO_PART:
             part = table.parts[lookup.part_number]
-            prefetch_element(part.cells, part.cell_size * part.directory[lookup.bucket])
-            prefetch_element(part.cells, part.cell_size * part.directory[lookup.bucket + 1] - 1)
-            prefetch_element(part.codes, part.code_count * part.directory[lookup.bucket])
+            start, end = part.directory[lookup.bucket], part.directory[lookup.bucket + 1]
+            prefetch_element(part.cells, part.cell_size * start)
+            prefetch_element(part.cells, part.cell_size * (start + end) >> 1)
+            prefetch_element(part.cells, part.cell_size * end - 1)
+            prefetch_element(part.codes, part.code_count * start)
+            prefetch_element(part.codes, part.code_count * end - 1)
     for number in range(len(lookups)):
         lookup = lookups[number]
         if lookup.part_number != _NO_PART:
             part = table.parts[lookup.part_number]
             for row in range(part.directory[lookup.bucket], part.directory[lookup.bucket + 1]):
-                if are_ids_equal(lookup.encoded_id, get_cell_id(part.cells[part.cell_size * row :])):
+                if has_id(part.cell_format, part.cells[part.cell_size * row :], lookup.encoded_id):
                     lookup.index = part.first_index + row
                     lookup.codes = part.codes[part.code_count * row : part.code_count * (row + 1)]
                     break
@@ -173,4 +188,6 @@ def find_nodes(table: Table, encoded_ids: Bytes, lookups: Array[Lookup]) -> int:
 
 @compile_inline
 def get_code(codes: Array[UInt32], column: int) -> int:
-    return codes[column] if column < len(codes) else NO_INDEX
+    """Return one of a user's clusters, or an item's cluster for column 0."""
+    cluster = codes[column] & CLUSTER_MASK if column < len(codes) else CLUSTER_MASK
+    return cluster if cluster != CLUSTER_MASK else NO_INDEX

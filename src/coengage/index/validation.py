@@ -7,17 +7,17 @@ import numpy as np
 from coengage.core.errors import CorruptFileError
 from coengage.core.manifest import Manifest
 from coengage.core.slots import SLOT_COUNT, get_shard_slots
-from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, MAX_ENCODED_SIZE, get_encoded_size
 from coengage.index.formats import (
+    CLUSTER_BITS,
     CLUSTER_LISTS,
+    CLUSTER_MASK,
     CODE_COUNT,
     COUNT_HALF_LIVES,
     FUSED_POPULAR_LENGTH,
     HISTORIES,
-    ITEM_CODE_COLUMN,
     ITEM_IDS,
     ITEM_LISTS,
-    NO_INDEX,
+    LARGE_DEGREE,
     ROW_PADDING,
     TABLE_NAMES,
     USER_IDS,
@@ -29,9 +29,9 @@ from coengage.index.histories import (
     get_history_items,
     view_history_header,
 )
+from coengage.index.id_cells import check_cells
 from coengage.index.lists import check_lists
 from coengage.index.shard_files import FilePart, ShardFiles
-from coengage.jit.arrays import as_int64, as_uint16
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Array, Bytes, UInt8
 
@@ -62,6 +62,7 @@ def _check_common(files: ShardFiles, manifest: Manifest) -> None:
         is_complete = (len(boundaries), boundaries[0], boundaries[-1]) == (part_count + 1, 0, node_count)
         _require(is_complete and boundaries == sorted(boundaries), f"{name}={boundaries} for {node_count} nodes")
     _require(min(files.cluster_count, files.branch_count) >= 1, "cluster_count and branch_count must be positive")
+    _require(files.cluster_count < CLUSTER_MASK, f"cluster_count must be below {CLUSTER_MASK}")
     items, weights = common["popular_items"], common["popular_weights"]
     _require(np.all(items < manifest.item_count), "popular_items has an index out of range")
     has_length = len(weights) == min(len(items), FUSED_POPULAR_LENGTH)
@@ -82,7 +83,7 @@ def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) 
     slots = range(SLOT_COUNT) if is_replicated else get_shard_slots(shard, manifest.shard_count)
     for part in parts:
         if table in (ITEM_IDS, USER_IDS):
-            _, first_slot, slot_count = part.arrays["shape"].tolist()
+            first_slot, slot_count = part.arrays["slots"].tolist()
             _require(slots.start <= first_slot < first_slot + slot_count <= slots.stop, f"{name} has wrong slots")
             slots = range(first_slot + slot_count, slots.stop)
             _check_ids(name, part, files.cluster_count)
@@ -120,28 +121,21 @@ def _find_invalid_history(offsets: Array[int], data: Bytes, index_limit: int) ->
 
 def _check_ids(name: str, part: FilePart, cluster_count: int) -> None:
     row_count = part.end_index - part.first_index
-    cell_size, _, slot_count = part.arrays["shape"].tolist()
-    cells, directory, codes = part.arrays["cells"], part.arrays["directory"], part.arrays["codes"]
+    _, slot_count = part.arrays["slots"].tolist()
+    directory, codes = part.arrays["directory"], part.arrays["codes"]
     layout = (directory.dtype.type, (len(directory) - 1) % slot_count, directory[0], directory[-1])
     is_sorted = np.all(directory[1:] >= directory[:-1])
     _require(layout == (np.uint32, 0, 0, row_count) and is_sorted, f"{name} has a wrong directory")
-    is_complete = codes.dtype == np.uint32 and len(codes) == row_count and 1 <= codes.shape[1] <= CODE_COUNT
-    clusters = codes[:, ITEM_CODE_COLUMN] if name == TABLE_NAMES[ITEM_IDS] else codes
-    _require(is_complete and np.all((clusters < cluster_count) | (clusters == NO_INDEX)), f"{name} has wrong codes")
-    _require(cell_size >= COPY_SIZE and cell_size * row_count + COPY_SIZE <= cells.nbytes, f"{name} lacks cells")
-    row = _find_invalid_cell(Array(UInt8, cells), cells.nbytes - COPY_SIZE, cell_size, row_count)
-    _require(row < 0, f"row {row} of {name} has a malformed ID")
-
-
-@compile_entry
-def _find_invalid_cell(cells: Bytes, byte_count: int, cell_size: int, row_count: int) -> int:
-    for row in range(row_count):
-        offset = cell_size * row
-        if as_uint16(cells[offset:])[0] == 0:
-            offset += as_int64(cells[offset:])[0] >> 16
-        if not 0 <= offset < byte_count:
-            return row
-        size = get_encoded_size(cells[offset:])
-        if offset + size > byte_count or not ID_HEADER_SIZE < size <= MAX_ENCODED_SIZE:
-            return row
-    return -1
+    is_item_table = name == TABLE_NAMES[ITEM_IDS]
+    has_shape = len(codes) == row_count and 1 <= codes.shape[1] <= (1 if is_item_table else CODE_COUNT)
+    # The addition turns the value for no cluster into 0.
+    has_clusters = codes.dtype == np.uint32 and (codes + np.uint32(1) & CLUSTER_MASK).max() <= cluster_count
+    _require(has_shape and has_clusters, f"{name} has wrong codes")
+    if is_item_table:
+        rows, degrees = part.arrays["large_degree_rows"], part.arrays["large_degrees"]
+        has_rows = np.array_equal(rows, np.flatnonzero(codes >= LARGE_DEGREE << CLUSTER_BITS))
+        _require(
+            has_rows and rows.dtype == degrees.dtype == np.uint32 and rows.shape == degrees.shape,
+            f"{name} has wrong degrees",
+        )
+    check_cells(name, part.arrays, row_count)

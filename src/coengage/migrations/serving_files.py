@@ -14,6 +14,7 @@ from coengage.core.array_file import Arrays
 from coengage.core.errors import CorruptFileError
 from coengage.index.formats import FORMAT_VERSION, FUSED_POPULAR_LENGTH
 from coengage.migrations.history_rows import VERSION_2_HISTORY_LIMIT, convert_histories, convert_version_2_histories
+from coengage.migrations.id_tables import convert_id_tables
 from coengage.migrations.list_tables import convert_list_tables, decode_old_list
 
 FileArrays = dict[str, NDArray[Any]]
@@ -31,6 +32,7 @@ _CONVERSIONS: list[tuple[range, Callable[[FileArrays, Arrays], None]]] = [
     (range(2, 3), _convert_version_2),
     (range(2, 3), convert_version_2_histories),
     (range(4, 7), convert_histories),
+    (range(2, 7), convert_id_tables),
     (range(2, 7), convert_list_tables),
 ]
 

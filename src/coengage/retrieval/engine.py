@@ -35,7 +35,7 @@ from coengage.retrieval.options import hash_scenario
 from coengage.retrieval.planning import open_batch, plan_list_reads
 from coengage.retrieval.profiles import Profile
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT, MAX_SEED_ITEMS, Envelope, Request, Responses
-from coengage.retrieval.response_json import ResponseWriter, encode_fragments, plan_id_reads, write_responses
+from coengage.retrieval.response_json import ResponseWriter, ResultId, encode_fragments, plan_id_reads, write_responses
 from coengage.retrieval.result_messages import read_results, write_results
 from coengage.retrieval.routing import Router, pack_requests, route_requests
 from coengage.retrieval.scoring.accumulator import create_accumulator
@@ -132,7 +132,9 @@ class Engine:
         self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
         self.vectors: Array[int] = Array(int, self._vectors)  # The address and size of each of the latest responses.
         self._writer, local_writer = (
-            ResponseWriter(output=shard.reader.output, vectors=self.vectors, cells=allocate_array(Span, 2 * MAX_COUNT))
+            ResponseWriter(
+                output=shard.reader.output, vectors=self.vectors, ids=allocate_array(ResultId, 2 * MAX_COUNT)
+            )
             for _ in range(2)
         )
         self.local_steps = LocalSteps(

@@ -3,13 +3,13 @@
 from coengage.index.encoded_ids import MAX_ENCODED_SIZE, copy_id, measure_ids
 from coengage.index.formats import (
     HISTORIES,
-    ITEM_DEGREE_COLUMN,
     ITEM_IDS,
     ITEM_LISTS,
     ROW_PADDING,
     USER_IDS,
     USER_LISTS,
 )
+from coengage.index.id_cells import copy_cell_id
 from coengage.index.lists import MAX_LIST_LENGTH, WORD_SIZE
 from coengage.index.tables import (
     LOCAL,
@@ -18,8 +18,8 @@ from coengage.index.tables import (
     find_nodes,
     find_part,
     get_cell,
-    get_cell_id,
     get_code,
+    get_degree,
     get_list,
 )
 from coengage.jit.arrays import as_uint32, copy_elements, define_cast, fill_array, prefetch_element
@@ -53,7 +53,6 @@ class GraphReader(Struct):
     graph: Graph
     live: LiveState
     lookups: Array[Lookup]
-    spans: Array[Span]  # READ_BLOCK_LENGTH of them.
     output: Bytes
     history_counts: Array[UInt32]  # Those of ShardFiles, or empty.
 
@@ -71,25 +70,22 @@ def _write_nodes(reader: GraphReader, table: Table, encoded_ids: Bytes, count: i
 
 @compile_helper
 def _write_ids(reader: GraphReader, table: Table, indexes: Array[UInt32], omits_deleted: bool, target: Bytes) -> int:
-    cells, size = reader.spans, 0
     for row in range(len(indexes)):
-        is_deleted = omits_deleted and is_bit_set(reader.live.deleted_users, indexes[row])
-        cells[row].data = (
-            get_cell(find_part(table, indexes[row]), indexes[row]) if not is_deleted else reader.graph.empty_row
-        )
+        prefetch_element(get_cell(find_part(table, indexes[row]), indexes[row]), 0)
+    size = 0
     for row in range(len(indexes)):
-        prefetch_element(cells[row].data, 0)
-    for row in range(len(indexes)):
-        size += copy_id(target[size:], get_cell_id(cells[row].data))
+        if omits_deleted and is_bit_set(reader.live.deleted_users, indexes[row]):
+            size += copy_id(target[size:], reader.graph.empty_row)
+        else:
+            part = find_part(table, indexes[row])
+            size += copy_cell_id(target[size:], part.cell_format, get_cell(part, indexes[row]))
     return size
 
 
 @compile_helper
 def _write_degrees(table: Table, indexes: Array[UInt32], target: Bytes) -> int:
     for row in range(len(indexes)):
-        part = find_part(table, indexes[row])
-        codes = part.codes[part.code_count * (indexes[row] - part.first_index) :][: part.code_count]
-        as_uint32(target)[row] = get_code(codes, ITEM_DEGREE_COLUMN)
+        as_uint32(target)[row] = get_degree(find_part(table, indexes[row]), indexes[row])
     return 4 * len(indexes)
 
 

@@ -1,7 +1,7 @@
 """The steps of a batch before its ranking. Each may leave messages in the outbox, whose replies the next one reads."""
 
 from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, copy_id, get_encoded_size, hash_id, measure_ids
-from coengage.index.formats import ITEM_CODE_COLUMN, ITEM_IDS, NO_INDEX, ROW_PADDING
+from coengage.index.formats import ITEM_IDS, NO_INDEX, ROW_PADDING
 from coengage.index.strengths import STRENGTHS
 from coengage.index.tables import Lookup, find_nodes, find_part, get_code, get_list, prefetch_list
 from coengage.jit.arrays import as_uint16, order_memory
@@ -111,7 +111,7 @@ def open_batch(context: Context, batch: Batch, message: Bytes) -> int:
 @compile_helper
 def _resolve_item(context: Context, batch: Batch, lookup: Lookup) -> tuple[int, int]:
     """Return a listed item's key and cluster code."""
-    graph, key, code = context.graph, lookup.index, get_code(lookup.codes, ITEM_CODE_COLUMN)
+    graph, key, code = context.graph, lookup.index, get_code(lookup.codes, 0)
     shard = get_shard(lookup.id_hash, graph.shard_count)
     if not graph.item_ids.is_replicated and shard != graph.shard:
         node = as_nodes(take_reply_bytes(batch, shard, _NODE_SIZE))[0]

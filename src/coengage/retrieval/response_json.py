@@ -14,14 +14,14 @@ from coengage.index.encoded_ids import (
     needs_escape,
 )
 from coengage.index.formats import ITEM_IDS
-from coengage.index.tables import LOCAL, find_part, get_cell, get_cell_id
+from coengage.index.id_cells import CellFormat, decode_cell, get_overflow_id, is_overflow
+from coengage.index.tables import LOCAL, find_part, get_cell
 from coengage.jit.arrays import as_int64, as_uint16, as_uint32, copy_elements, get_array_address, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, is_likely
 from coengage.jit.types import Array, Bytes, Int32, Struct
 from coengage.jit.vectors import LANE_COUNT, define_record_store, load_vector, scale_lanes
 from coengage.live.items import get_new_id
 from coengage.retrieval.context import Batch, Context, RequestState
-from coengage.retrieval.graph_reads import Span
 from coengage.retrieval.messages import READ_IDS, append_query, reset_outbox
 from coengage.retrieval.planning import take_reply_bytes
 from coengage.retrieval.requests import ALL_SOURCES, MAX_COUNT, Envelope
@@ -41,15 +41,19 @@ _SOURCE_SIZES = np.array([len(f",{mask}") for mask in range(ALL_SOURCES + 1)])
 _HTTP_HEAD, _HEAD_END, _BODY_START, _DEGRADED_BODY_START, _SCORES_KEY, _SOURCES_KEY, _BODY_END = range(7)
 _FRAGMENT_SIZE = 512
 _MAX_LENGTH_DIGITS = 10
-_LONG_RESULT_BYTES = 2 * COPY_SIZE + 11  # From this much JSON per result, the IDs' cells cross cache lines.
+
+
+class ResultId(Struct):
+    data: Bytes  # A cell, or an encoded ID if `read_size` is 0.
+    read_size: int
+    cell_format: CellFormat
 
 
 class ResponseWriter(Struct):
     fragments: Bytes
     output: Bytes
     vectors: Array[int]  # Receives the address and the size of each response.
-    cells: Array[Span]  # Scratch for the IDs of two requests.
-    has_long_ids: bool
+    ids: Array[ResultId]  # Scratch for two requests.
 
 
 def encode_fragments(envelope: Envelope) -> bytes:
@@ -83,9 +87,8 @@ def _write_bytes(target: Bytes, source: Bytes) -> Bytes:
 
 
 @compile_helper
-def _write_long_id(target: Bytes, cell: Bytes) -> Bytes:
+def _write_encoded_id(target: Bytes, encoded_id: Bytes) -> Bytes:
     """Write the ID, escaped if necessary, after ID_HEADER_SIZE bytes."""
-    encoded_id = get_cell_id(cell)
     if as_uint16(encoded_id)[0] < ESCAPE_FLAG:
         return target[copy_id(target, encoded_id) :]
     target = target[ID_HEADER_SIZE:]
@@ -97,15 +100,15 @@ def _write_long_id(target: Bytes, cell: Bytes) -> Bytes:
 
 
 @compile_inline
-def _write_ids(target: Bytes, cells: Array[Span]) -> Bytes:
-    for row in range(len(cells)):
-        cell, start = cells[row].data, target
-        length = as_uint16(cell)[0]
-        if is_likely((length > 0) & (length <= COPY_SIZE - ID_HEADER_SIZE)):
-            copy_elements(start, cell, COPY_SIZE)
-            target = target[ID_HEADER_SIZE + length :]
+def _write_ids(target: Bytes, ids: Array[ResultId]) -> Bytes:
+    for row in range(len(ids)):
+        result, start = ids[row], target
+        if not is_likely(result.read_size != 0):
+            target = _write_encoded_id(start, result.data)
+        elif is_overflow(result.data):
+            target = _write_encoded_id(start, get_overflow_id(result.data))
         else:
-            target = _write_long_id(start, cell)
+            target = target[ID_HEADER_SIZE + decode_cell(start[ID_HEADER_SIZE:], result.cell_format, result.data) :]
         as_uint16(start)[0], target[0] = _ITEM_START, _QUOTE  # The comma and the opening quote replace the header.
         target = target[1:]
     return target
@@ -149,10 +152,10 @@ def _close_array(start: Bytes, end: Bytes) -> Bytes:
 
 
 @compile_helper
-def _write_body(target: Bytes, fragments: Bytes, request: RequestState, cells: Array[Span]) -> Bytes:
+def _write_body(target: Bytes, fragments: Bytes, request: RequestState, ids: Array[ResultId]) -> Bytes:
     values, count = request.result_values, request.result_count
     start = _open_array(target, _get_fragment(fragments, _DEGRADED_BODY_START if request.is_degraded else _BODY_START))
-    start = _open_array(_close_array(start, _write_ids(start, cells[:count])), _get_fragment(fragments, _SCORES_KEY))
+    start = _open_array(_close_array(start, _write_ids(start, ids[:count])), _get_fragment(fragments, _SCORES_KEY))
     start = _open_array(
         _close_array(start, _write_scores(start, values, count)), _get_fragment(fragments, _SOURCES_KEY)
     )
@@ -196,39 +199,39 @@ def _find_new_id(context: Context, batch: Batch, key: int) -> Bytes:
 
 
 @compile_helper
-def _locate_ids(context: Context, batch: Batch, request: RequestState, cells: Array[Span], are_long: bool) -> None:
+def _locate_ids(context: Context, batch: Batch, request: RequestState, ids: Array[ResultId]) -> None:
     table, keys, count = context.graph.item_ids, request.result_keys, request.result_count
     for row in range(count):
+        result = ids[row]
         if not is_likely(keys[row] < table.row_count):
-            cells[row].data = _find_new_id(context, batch, keys[row])
+            result.data, result.read_size = _find_new_id(context, batch, keys[row]), 0
             continue
         part = find_part(table, keys[row])
         if is_likely(part.shard == LOCAL):
-            cells[row].data = get_cell(part, keys[row])
+            result.data, result.cell_format = get_cell(part, keys[row]), part.cell_format
+            result.read_size = part.cell_format.read_size
         else:
-            cells[row].data = take_reply_bytes(
-                batch, part.shard, get_encoded_size(take_reply_bytes(batch, part.shard, 0))
-            )
+            size = get_encoded_size(take_reply_bytes(batch, part.shard, 0))
+            result.data, result.read_size = take_reply_bytes(batch, part.shard, size), 0
     for row in range(count):
-        prefetch_element(cells[row].data, 0)
-    for row in range(count if are_long else 0):
-        prefetch_element(cells[row].data, 2 * COPY_SIZE)
+        prefetch_element(ids[row].data, 0)
+    for row in range(count):  # A cell can cross a cache line.
+        prefetch_element(ids[row].data, ids[row].read_size - 1)
 
 
 @compile_entry
 def write_responses(context: Context, batch: Batch, writer: ResponseWriter) -> int:
     """Return the number of degraded responses. Each is written while the next one's IDs are loaded into the cache."""
     head_size, end, degraded_count = len(_get_fragment(writer.fragments, _HTTP_HEAD)), 0, 0
-    cells, next_cells = writer.cells[:MAX_COUNT], writer.cells[MAX_COUNT:]
+    ids, next_ids = writer.ids[:MAX_COUNT], writer.ids[MAX_COUNT:]
     for row in range(-1, batch.request_count):
         if row + 1 < batch.request_count:
-            _locate_ids(context, batch, batch.requests[row + 1], next_cells, writer.has_long_ids)
+            _locate_ids(context, batch, batch.requests[row + 1], next_ids)
         if row >= 0:
             request, body_start = batch.requests[row], end + head_size + _MAX_LENGTH_DIGITS + 4
-            end = len(writer.output) - len(_write_body(writer.output[body_start:], writer.fragments, request, cells))
-            writer.has_long_ids = end - body_start > request.result_count * _LONG_RESULT_BYTES
+            end = len(writer.output) - len(_write_body(writer.output[body_start:], writer.fragments, request, ids))
             start = _prepend_http_head(writer, body_start, end - body_start) if head_size != 0 else body_start
             writer.vectors[2 * row], writer.vectors[2 * row + 1] = get_array_address(writer.output[start:]), end - start
             degraded_count += request.is_degraded
-        cells, next_cells = next_cells, cells
+        ids, next_ids = next_ids, ids
     return degraded_count

@@ -23,7 +23,7 @@ from coengage.jit.types import Array, UInt8, UInt32, get_dtype
 from coengage.live.items import write_new_ids
 from coengage.live.state import DEFAULT_LIVE_BYTES, map_live_state
 from coengage.retrieval.graph import create_graph
-from coengage.retrieval.graph_reads import READ_BLOCK_LENGTH, GraphReader, Span, answer_read
+from coengage.retrieval.graph_reads import GraphReader, answer_read
 from coengage.retrieval.messages import (
     FIND_NODES,
     READ_DEGREES,
@@ -63,7 +63,6 @@ class Shard:
             graph=self.graph,
             live=self.live,
             lookups=allocate_array(Lookup, LOOKUP_BLOCK_LENGTH),
-            spans=allocate_array(Span, READ_BLOCK_LENGTH),
             output=Array(UInt8, self.output),
         )
         if self.files.history_counts is not None:
