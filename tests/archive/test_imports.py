@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import threading
 
 import pyarrow as pa
 import pytest
@@ -18,7 +19,7 @@ from coengage.log.archive.import_marks import read_import_marks
 from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.restoration import BackupReader, restore_log
 from coengage.log.imports import importer as importer_module
-from coengage.log.imports import worker_pool
+from coengage.log.imports import service, worker_pool
 from coengage.log.imports.access import check_paths
 from coengage.log.imports.importer import plan_bundles
 from coengage.log.imports.jobs import cancel_job
@@ -208,6 +209,22 @@ async def test_cancelled_import_commits_nothing_and_leaves_no_file(log, importer
         assert await log.list_archived_names()
     await wait_until_async(is_clean, "the removal of the files")
     assert await log.read_all_rows() == []
+
+
+async def test_stalled_task_is_repeated(log, importer, monkeypatch):
+    def stall_first_read(*arguments):
+        monkeypatch.undo()
+        has_finished.wait()
+        yield from ()
+
+    has_finished = threading.Event()
+    monkeypatch.setattr(worker_pool, "TASK_TIMEOUT", 2)
+    monkeypatch.setattr(service, "read_import_files", stall_first_read)
+    try:
+        await importer.import_events(log.generate_events(10))
+    finally:
+        has_finished.set()
+    assert await log.read_all_rows() == log.get_expected_rows()
 
 
 async def test_import_waits_for_the_archive(log, importer):

@@ -12,7 +12,7 @@ from coengage.log.archive.store import Archive
 from coengage.log.format.segment import IMPORT_PREFIX
 from coengage.log.metadata.epoch import CommitRejectedError
 
-_MARKS_PREFIX = "/log/import-marks-v1/"  # + directory, with an empty value.
+IMPORT_MARKS_PREFIX = "/log/import-marks-v1/"  # + directory, with an empty value.
 
 
 class ImportMark(NamedTuple):
@@ -22,7 +22,7 @@ class ImportMark(NamedTuple):
 
     @property
     def key(self) -> str:
-        return _MARKS_PREFIX + self.directory
+        return IMPORT_MARKS_PREFIX + self.directory
 
     @property
     def unchanged_condition(self) -> Compare:
@@ -41,8 +41,11 @@ async def create_import_mark(etcd: EtcdClient, directory: str) -> ImportMark:
 
 
 async def read_import_marks(etcd: EtcdClient) -> list[ImportMark]:
-    items = (await etcd.range(_MARKS_PREFIX, prefix=True)).items
-    return [ImportMark(item.key.removeprefix(_MARKS_PREFIX), item.create_revision, item.mod_revision) for item in items]
+    items = (await etcd.range(IMPORT_MARKS_PREFIX, prefix=True)).items
+    return [
+        ImportMark(item.key.removeprefix(IMPORT_MARKS_PREFIX), item.create_revision, item.mod_revision)
+        for item in items
+    ]
 
 
 async def check_import_upload(archive: Archive, etcd: EtcdClient, mark: ImportMark) -> None:

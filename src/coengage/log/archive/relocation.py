@@ -7,9 +7,10 @@ from urllib.parse import urlsplit
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX
-from coengage.etcd.client import EtcdClient
+from coengage.etcd.client import Delete, EtcdClient
 from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
 from coengage.log.archive.claim import is_archive_of_original, read_foreign_claim
+from coengage.log.archive.import_marks import IMPORT_MARKS_PREFIX
 from coengage.log.archive.state import ArchiveState
 from coengage.log.archive.store import Archive
 from coengage.log.format.segment import BUNDLE_PREFIX
@@ -35,7 +36,7 @@ async def record_location(config: Config, state: ArchiveState) -> None:
     state.location = location
     if not location:
         state.checkpoint, state.dirty_directories = None, {}
-    await state.commit_changes()
+    await state.commit_changes([] if location else [Delete(IMPORT_MARKS_PREFIX, prefix=True)])
 
 
 async def clean_old_locations(config: Config, state: ArchiveState, first_claims: dict[str, tuple[str, int]]) -> None:

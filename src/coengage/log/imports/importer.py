@@ -208,7 +208,7 @@ class _ImportRun:
             self._read_bytes += read_bytes - previous_bytes
 
         request = ConversionRequest(files, self._input.request.options, self._input.event_types, mark)
-        result = await self._workers.run_task(CONVERSION_PATH, request, record_percentage)
+        result = await self._workers.run_task(CONVERSION_PATH, request, _sum_sizes(files), record_percentage)
         record_percentage(100)
         return result
 

@@ -15,10 +15,12 @@ from coengage.core.errors import CoengageError, InvalidInputError, UnavailableEr
 from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import list_nodes
+from coengage.log.archive.store import MIN_BYTES_PER_SECOND
 from coengage.log.imports.messages import TaskResult
 from coengage.transport.long_requests import send_long_request
 
 RETRY_DELAYS = (0.25, 0.5, 1, 2, 4, 8, 16, 32)  # Their sum outlasts a worker's lease, and a restart.
+TASK_TIMEOUT = 300.0  # A worker whose mount has stalled still sends heartbeats.
 _POLL_INTERVAL = 0.5
 
 logger = structlog.get_logger(__name__)
@@ -31,7 +33,7 @@ class TaskFailedError(CoengageError):
 class WorkerPool:
     def __init__(self, config: Config, etcd: EtcdClient) -> None:
         self._config, self._etcd = config, etcd
-        self._thread_counts: dict[str, int] = {}  # By address, as are the next three.
+        self._thread_counts: dict[str, int] = {}  # By address, like the other counts and times.
         self._running_counts, self._failure_counts = Counter[str](), Counter[str]()
         self._retry_times: dict[str, float] = {}
         self._poll_time = -math.inf
@@ -48,14 +50,18 @@ class WorkerPool:
         return next(iter(self._task_errors.values()), None) if self._thread_counts else "no worker is running"
 
     async def run_task(
-        self, path: str, request: object, on_percentage: Callable[[int], None] = lambda _: None
+        self, path: str, request: object, size: int = 0, on_percentage: Callable[[int], None] = lambda _: None
     ) -> TaskResult:
-        """Tasks start in the order of the calls. Raise InvalidInputError for a fault of the files."""
+        """Tasks start in the order of the calls. Their `size` extends the timeout.
+
+        Raise InvalidInputError for a fault of the files.
+        """
         try:
             for attempt in itertools.count():
+                timeout = (TASK_TIMEOUT + size / MIN_BYTES_PER_SECOND) * (attempt + 1)
                 try:
                     async with self._take_thread(is_retry=attempt > 0) as address:
-                        result = await self._send_task(address, path, request, on_percentage)
+                        result = await self._send_task(address, path, request, timeout, on_percentage)
                     break
                 except TaskFailedError as error:
                     if attempt == len(RETRY_DELAYS):
@@ -70,11 +76,11 @@ class WorkerPool:
         return result
 
     async def _send_task(
-        self, address: str, path: str, request: object, on_percentage: Callable[[int], None]
+        self, address: str, path: str, request: object, timeout: float, on_percentage: Callable[[int], None]
     ) -> TaskResult:
         arguments = self._config, address, path, request, TaskResult, f"worker {address} cannot import"
         try:
-            result = await send_long_request(*arguments, on_percentage=on_percentage)
+            result = await send_long_request(*arguments, timeout, on_percentage)
         except UnavailableError as error:
             if self._retry_times.get(address, 0) <= read_clock():  # Concurrent tasks fail together.
                 delay = RETRY_DELAYS[min(self._failure_counts[address], len(RETRY_DELAYS) - 1)]
