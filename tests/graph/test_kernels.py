@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.core.rows import NO_INDEX, compute_offsets
+from coengage.core.rows import NO_INDEX, NeighborLists, compute_offsets
 from coengage.graph.lists import sum_rows, take_rows
 from coengage.graph.packing import pack_lists, pack_operand, unpack_lists
 from coengage.graph.products import References, multiply_capped
@@ -105,6 +105,35 @@ def test_operand_weights_have_a_bounded_relative_error(index, min_weight, error)
     operand = create_operand(pack_operand(create_lists([[(index, weight)] for weight in weights])), NO_INDEX)
     references = References(np.arange(1001), np.arange(1000), np.ones(1000, np.float32))
     np.testing.assert_allclose(multiply_capped(references, operand, 1).weights, weights, rtol=error)
+
+
+@pytest.mark.parametrize("column_count", [1 << 20, 2**32 - 2])
+@pytest.mark.parametrize("is_timed", [False, True])
+@pytest.mark.parametrize("sampled_field_count", [0, 1, 2])
+@pytest.mark.parametrize("has_ties", [False, True])
+def test_pruned_product_is_the_start_of_the_whole_product(column_count, is_timed, sampled_field_count, has_ties):
+    """A source whose cap exceeds its term count is not pruned."""
+
+    def generate_lists(lengths):
+        offsets = compute_offsets(lengths)
+        indexes = columns[generator.zipf(1.1, offsets[-1]) % len(columns)]
+        return NeighborLists(offsets, indexes, generator.uniform(min_weight, 1, len(indexes)).astype(np.float32))
+
+    generator, min_weight = np.random.default_rng(0), 1 if has_ties else 0.01
+    columns = generator.integers(column_count, size=50_000, dtype=np.uint32)
+    right, addend = generate_lists(generator.integers(65, size=5000)), generate_lists(generator.integers(9, size=200))
+    time_steps = generator.integers(2, size=len(right.indexes), dtype=np.uint8) if is_timed else None
+    operand = create_operand(pack_operand(right, time_steps), column_count)
+    offsets, _, weights = generate_lists(generator.zipf(1.4, 200).clip(0, 1000) - 1)
+    rows, time_positions = generator.integers(5000, size=len(weights)), generator.integers(32, size=len(weights))
+    sampled_fields = (3 * weights, weights / 100)[:sampled_field_count]
+    references = References(offsets, rows, weights, time_positions.astype(np.uint16), *sampled_fields)
+    options = {"excluded": columns[:200], "addend": addend}
+    options["proximity"] = np.linspace(0.1, 1, 41, dtype=np.float32) if is_timed else None
+    whole_rows = convert_to_rows(multiply_capped(references, operand, 1 << 20, **options))
+    for cap in 0, 1, 40:
+        actual = multiply_capped(references, operand, cap, **options)
+        assert convert_to_rows(actual) == [row[:cap] for row in whole_rows]
 
 
 def test_offsets_exceed_32_bits():
