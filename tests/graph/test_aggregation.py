@@ -11,10 +11,11 @@ from hypothesis import strategies as st
 
 from coengage.build.memory_source import MemoryEventSource
 from coengage.core.ids import hash_ids
+from coengage.core.rows import Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import add_log_columns
 from coengage.events.values import decode_values
-from coengage.graph import aggregation, event_sets
+from coengage.graph import aggregation, event_sets, vocabularies
 from tests.support.graph_reference import ACKNOWLEDGED_AT, aggregate_table, create_events
 
 EVENT_WEIGHTS = {"click": 1.5, "purchase": 4.0}
@@ -71,16 +72,57 @@ def test_checksum_depends_only_on_the_set_of_events(rows):
 
 @given(st.lists(IDS))
 def test_indexes_are_ranks_by_hash(ids):
-    vocabulary, indexes = event_sets.encode_ids(pa.chunked_array([ids], pa.string()))
+    vocabulary, indexes = vocabularies.encode_ids(pa.chunked_array([ids], pa.string()))
     assert vocabulary.decode_ids() == sorted(set(ids), key=lambda value: hash_ids(pa.array([value]))[0])
     assert [vocabulary.decode_ids()[index] for index in indexes] == ids
 
 
 def test_ids_with_equal_hashes_stay_distinct_and_are_ordered_by_bytes(monkeypatch):
-    monkeypatch.setattr(event_sets, "hash_ids", lambda ids: np.array(list(map(len, ids.to_pylist())), np.uint64))
-    vocabulary, indexes = event_sets.encode_ids(pa.chunked_array([["c", "aa", "a", "c", "b"]]))
+    monkeypatch.setattr(vocabularies, "hash_ids", lambda ids: np.array(list(map(len, ids.to_pylist())), np.uint64))
+    vocabulary, indexes = vocabularies.encode_ids(pa.chunked_array([["c", "aa", "a", "c", "b"]]))
     assert vocabulary.decode_ids() == ["a", "b", "c", "aa"]
     assert indexes.tolist() == [2, 3, 0, 2, 1]
+
+
+@given(st.sets(st.text("ab", max_size=4)), st.sets(st.text("ab", max_size=4)))
+def test_merged_vocabulary_keeps_colliding_ids_distinct_and_ordered(left_ids, right_ids):
+    def sort_ids(ids):
+        return sorted(ids, key=lambda value: (value.count("b"), value))
+
+    def create_vocabulary(ids):
+        hashes = np.array([value.count("b") << 61 for value in sort_ids(ids)], np.uint64)
+        return vocabularies.Vocabulary(Rows.from_buffers([value.encode() for value in sort_ids(ids)]), hashes)
+
+    merged, *indexes = vocabularies.merge_vocabularies(create_vocabulary(left_ids), create_vocabulary(right_ids))
+    assert (ids := merged.decode_ids()) == sort_ids(left_ids | right_ids)
+    assert merged.hashes.tolist() == create_vocabulary(ids).hashes.tolist()
+    assert [[ids[index] for index in side] for side in indexes] == [sort_ids(left_ids), sort_ids(right_ids)]
+
+
+@given(
+    st.lists(
+        st.tuples(
+            *map(st.sampled_from, ["uvwx", "abcd", ["click", "like"], [0, 5, 15, 25]]),
+            st.sampled_from([10, 20]),
+            st.booleans(),
+        ),
+        max_size=40,
+    )
+)
+def test_merge_of_stored_parts_equals_the_set_of_all_rows(rows):
+    def create_set(rows):
+        users, items, types, timestamps, times = ([row[column] for row in rows] for column in range(5))
+        events = create_events(users, items, types, timestamps)
+        return event_sets.create_event_set(add_log_columns(events, 0, pa.chunked_array([times], pa.int64())), 10)
+
+    def describe_set(events):
+        events = event_sets.remove_unused_ids(events)
+        return [vocabulary.decode_ids() for vocabulary in events[:3]], [column.tolist() for column in events.entries]
+
+    users = sorted("uvwx", key=lambda user: hash_ids(pa.array([user]))[0])
+    stored = [create_set([row for row in rows if row[0] == user and row[5]]) for user in users]
+    merged = event_sets.merge_sets(stored, create_set([row for row in rows if not row[5]]))
+    assert describe_set(merged) == describe_set(create_set(rows))
 
 
 def test_a_retry_does_not_make_a_future_event_newer():

@@ -4,7 +4,7 @@ import random
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import pairwise
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,10 +16,9 @@ from coengage.core.row_gather import copy_rows
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import NeighborLists, Rows
 from coengage.graph.bit_packing import pack_arrays, pack_slices, unpack_arrays, unpack_slices
+from coengage.graph.gather import Columns
 from coengage.graph.packing import concatenate_rows, pack_lists, unpack_lists
 from coengage.graph.sorting import Integers
-
-Columns = TypeVar("Columns", bound=NamedTuple)  # Its fields are arrays, or named tuples of the same kind.
 
 _PIECE_SIZE = 1 << 20
 

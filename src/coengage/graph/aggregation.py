@@ -16,15 +16,17 @@ from coengage.events.values import MAX_FACTOR, compute_median_value, compute_val
 from coengage.graph.event_sets import (
     Entries,
     EventSet,
-    Vocabulary,
     create_event_set,
     remove_future_copies,
     remove_unused_ids,
 )
+from coengage.graph.gather import PREFETCH_DISTANCE, take_elements
 from coengage.graph.influence import compute_influence
 from coengage.graph.lists import repeat_weights
 from coengage.graph.retention import count_unlisted_types, mark_listed_types
+from coengage.graph.vocabularies import Vocabulary
 from coengage.jit.compile import compile_kernel
+from coengage.jit.intrinsics import prefetch
 
 _MIN_WEIGHT, _MAX_WEIGHT = 1e-30, 1e30
 ValueCounts: TypeAlias = dict[str, dict[int, int]]  # By event type and code.
@@ -90,25 +92,26 @@ class _Pairs(NamedTuple):
 @compile_kernel()
 def _number_pairs(
     users: NDArray[np.uint32], items: NDArray[np.uint32], item_count: int
-) -> tuple[NDArray[np.int64], int]:
-    """Return each event's pair, and the number of pairs. A user's events are consecutive."""
-    pairs = np.empty(len(users), np.int64)
-    last_pairs = np.full(item_count, -1)  # By item.
+) -> tuple[NDArray[np.uint32], int]:
+    """Return each event's pair, and the number of pairs. They are in the order of their first events."""
+    pairs = np.empty(len(users), np.uint32)
+    pair_ends = np.zeros(item_count, np.uint32)  # By item: its last pair plus 1.
     pair_count = first_user_pair = 0
     for row, item in enumerate(items):
+        prefetch(np.int64(pair_ends.ctypes.data) + 4 * np.int64(items[min(row + PREFETCH_DISTANCE, len(items) - 1)]))
         if row and users[row] != users[row - 1]:
             first_user_pair = pair_count
-        if last_pairs[item] < first_user_pair:
-            last_pairs[item] = pair_count
-            pair_count += 1
-        pairs[row] = last_pairs[item]
+        is_new = pair_ends[item] <= first_user_pair
+        pair_count += is_new
+        pair_ends[item] = max(pair_ends[item], is_new * pair_count)
+        pairs[row] = pair_ends[item] - 1
     return pairs, pair_count
 
 
 @compile_kernel()
 def _fold_events(
     entries: Entries,
-    event_pairs: NDArray[np.int64],
+    event_pairs: NDArray[np.uint32],
     weights: NDArray[np.float64],
     type_masks: NDArray[np.uint8],
     weight_unit: float,
@@ -158,7 +161,9 @@ def fold_pairs(
     ignored_event_counts = count_unlisted_types(events, event_weights)
     events = events.select_entries(mark_listed_types(events, event_weights))
     pair_hashes, timestamps = events.hash_pairs(), events.entries.times + events.entries.skews
-    checksum = int(hash_columns(0, pair_hashes, events.types.hashes[events.entries.types], timestamps).sum())
+    checksum = int(
+        hash_columns(0, pair_hashes, take_elements(events.types.hashes, events.entries.types), timestamps).sum()
+    )
     counts = ignored_event_counts, len(timestamps), checksum
 
     is_engagement = mark_listed_types(events, list_engagement_types(event_weights))
@@ -167,31 +172,28 @@ def fold_pairs(
     (users, items, types, times), names = events.entries[:4], events.types.decode_ids()
     type_weights = np.array([event_weights[name] for name in names], np.float64)
     type_masks = np.array([get_type_mask(name, event_weights) for name in names], np.uint8)
-    weights, weight_unit = type_weights[types], float(get_weight_unit(event_weights))
+    weights, weight_unit = take_elements(type_weights, types), float(get_weight_unit(event_weights))
     if events.entries.values.any():
         weights *= compute_value_factors(events.entries.values, types, names, median_values)
     event_pairs, pair_count = _number_pairs(users, items, len(events.items.hashes))
     pairs = _Pairs._make(np.zeros(pair_count, dtype) for dtype in (np.int64, np.float64, np.float64, np.uint8))
     ratios = _fold_events(events.entries, event_pairs, weights, type_masks, weight_unit, pairs)
 
-    rows = np.sort(pairs.rows, kind="stable")
-    order, event_offsets = event_pairs[rows], compute_offsets(np.bincount(users))
-    offsets = compute_offsets(np.bincount(users[rows]))
+    rows, event_offsets = pairs.rows, users.searchsorted(np.arange(len(events.users.hashes) + 1, dtype=np.uint32))
+    offsets = rows.searchsorted(event_offsets)
     influence = compute_influence(offsets, event_offsets, times)
-    strengths = (pairs.max_weights[order] / max(event_weights.values())).clip(_MIN_WEIGHT, MAX_FACTOR)
+    strengths = (pairs.max_weights / max(event_weights.values())).clip(_MIN_WEIGHT, MAX_FACTOR)
     histories = Histories(
         offsets,
         items[rows],
-        pairs.weights[order].clip(_MIN_WEIGHT, _MAX_WEIGHT).astype(np.float32),
+        pairs.weights.clip(_MIN_WEIGHT, _MAX_WEIGHT).astype(np.float32),
         times[rows],
-        pairs.type_masks[order],
+        pairs.type_masks,
         (strengths * repeat_weights(influence, offsets)).astype(np.float32),
         pair_hashes[rows].astype(np.uint32),
     )
-    entry_indexes = np.empty(pair_count, np.uint32)
-    entry_indexes[order] = np.arange(pair_count, dtype=np.uint32)
-    gains = EventGains(entry_indexes[event_pairs], times, np.log1p(ratios * (influence > 0)[users]))
-    fingerprints = _compute_future_fingerprints(events, histories.timestamps[gains.pairs], event_offsets)
+    gains = EventGains(event_pairs, times, np.log1p(ratios * repeat_weights(influence > 0, event_offsets)))
+    fingerprints = _compute_future_fingerprints(events, take_elements(histories.timestamps, event_pairs), event_offsets)
     return Aggregate(events.users, events.items, histories, *counts, gains, fingerprints)
 
 

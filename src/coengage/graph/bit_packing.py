@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros
 from numpy.typing import DTypeLike, NDArray
 
 from coengage.core.array_file import Arrays
@@ -18,10 +19,9 @@ from coengage.core.rows import Rows, compute_offsets
 from coengage.jit.intrinsics import (
     compile_entry,
     compile_inline,
+    copy_bytes,
     load_i64,
     load_u8,
-    load_u16,
-    load_u32,
     store_i64,
     store_u8,
 )
@@ -35,43 +35,79 @@ _DECODER = msgspec.msgpack.Decoder(dict[str, tuple[str, tuple[int, ...], memoryv
 
 
 @compile_inline
-def _load_element(address: int, size: int) -> int:
-    if size >= 4:
-        return load_u32(address) if size == 4 else load_i64(address)
-    return load_u8(address) if size == 1 else load_u16(address)
+def _load_block(address: int, count: int, size: int, raw: NDArray[np.int64], elements: NDArray[np.int64]) -> None:
+    """Widen `count` elements into `elements[1:]`. The copy to `raw` lets the loops be vectorized."""
+    copy_bytes(np.int64(raw.ctypes.data), address, count * size)
+    if size == 1:
+        _widen_elements(raw.view(np.uint8), count, elements)
+    elif size == 2:
+        _widen_elements(raw.view(np.uint16), count, elements)
+    elif size == 4:
+        _widen_elements(raw.view(np.uint32), count, elements)
+    else:
+        _widen_elements(raw, count, elements)
 
 
 @compile_inline
-def _measure_block(start: int, end: int, size: int, previous: int, delta_mask: int) -> tuple[int, int, int]:
+def _widen_elements(source: NDArray[Any], count: int, elements: NDArray[np.int64]) -> None:
+    for index in range(count):
+        elements[index + 1] = source[index]
+
+
+@compile_inline
+def _measure_block(elements: NDArray[np.int64], count: int, delta_mask: int) -> tuple[int, int, int]:
     """Return the bit width, shift and minimum of a block's values (`delta_mask` 0) or deltas (-1)."""
-    first = minimum = maximum = _load_element(start, size) - (previous & delta_mask)
+    first = minimum = maximum = elements[1] - (elements[0] & delta_mask)
     differing_bits = 0
-    for address in range(start, end, size):
-        element = _load_element(address, size)
-        value, previous = element - (previous & delta_mask), element
+    for index in range(count):
+        value = elements[index + 1] - (elements[index] & delta_mask)
         minimum, maximum = min(minimum, value), max(maximum, value)
         differing_bits |= value ^ first
     if maximum >> _MAX_UNALIGNED_WIDTH - 1 > 0 or minimum >> _MAX_UNALIGNED_WIDTH - 1 < -1:
         return 64, 0, 0
-    shift = width = 0
-    while differing_bits and not differing_bits >> shift & 1:
-        shift += 1
-    while maximum - minimum >> shift + width:
-        width += 1
-    return width, shift, minimum
+    shift = trailing_zeros(differing_bits) if differing_bits else 0
+    return 64 - leading_zeros(maximum - minimum >> shift), shift, minimum
+
+
+@compile_inline
+def _store_bits(position: int, values: NDArray[np.int64], count: int, width: int) -> None:
+    """Store the low `width` bits of each of `values`. Neighbors are joined first, since the last loop is serial."""
+    while count > 1 and 2 * width <= _MAX_UNALIGNED_WIDTH:
+        values[count] = 0
+        count = count + 1 >> 1
+        for index in range(count):
+            values[_BLOCK_LENGTH + 1 + index] = values[2 * index] | values[2 * index + 1] << width
+        for index in range(count):
+            values[index] = values[_BLOCK_LENGTH + 1 + index]
+        width *= 2
+    word = bit_count = 0
+    for index in range(count):
+        word |= values[index] << bit_count
+        store_i64(position, word)
+        full_bits, bit_count = bit_count + width & ~7, bit_count + width & 7
+        word = word >> (full_bits & 63) & (1 << bit_count) - 1
+        position += full_bits >> 3
 
 
 @compile_entry
-def _pack_blocks(sources: NDArray[np.int64], target: int, offsets: NDArray[np.int64]) -> None:
+def _pack_blocks(
+    sources: NDArray[np.int64],
+    target: int,
+    offsets: NDArray[np.int64],
+    elements: NDArray[np.int64],
+    values: NDArray[np.int64],
+) -> None:
+    """The last two arrays are scratch space. `elements` holds the previous element, then those of the block."""
     position = target
     for source in range(len(sources)):
         first_address, end_address, size = sources[source]
-        previous = offsets[0]  # Zero. A literal would compile the callee twice.
+        elements[0] = 0
         for start in range(first_address, end_address, _BLOCK_LENGTH * size):
-            end = min(start + _BLOCK_LENGTH * size, end_address)
+            count = min((end_address - start) >> trailing_zeros(size), _BLOCK_LENGTH)
+            _load_block(start, count, size, values, elements)
             width, shift, minimum, delta_mask = 65, 0, 0, 0
             for mask in range(-1, 1):
-                candidate = _measure_block(start, end, size, previous, mask)
+                candidate = _measure_block(elements, count, mask)
                 if candidate[0] <= width:
                     (width, shift, minimum), delta_mask = candidate, mask
             store_i64(position, minimum)
@@ -79,15 +115,11 @@ def _pack_blocks(sources: NDArray[np.int64], target: int, offsets: NDArray[np.in
             store_u8(position + _SHIFT, shift)
             store_u8(position + _IS_DELTA, -delta_mask)
             position += _HEADER_SIZE
-            word = bit_count = 0
-            for address in range(start, end, size):
-                element = _load_element(address, size)
-                word |= element - (previous & delta_mask) - minimum >> shift << bit_count
-                store_i64(position, word)
-                full_bits, bit_count, previous = bit_count + width & ~7, bit_count + width & 7, element
-                word = word >> (full_bits & 63) & (1 << bit_count) - 1
-                position += full_bits >> 3
-            position += bit_count > 0
+            if width:
+                for index in range(count):
+                    values[index] = elements[index + 1] - (elements[index] & delta_mask) - minimum >> shift
+                _store_bits(position, values, count, width)
+            position, elements[0] = position + (count * width + 7 >> 3), elements[count]
         offsets[source + 1] = position - target
     store_i64(position, 0)
 
@@ -132,9 +164,9 @@ def _describe_lengths(lengths: NDArray[np.int64]) -> NDArray[np.int64]:
 def _pack_sources(sources: NDArray[np.int64]) -> Rows:
     """Return the blocks of each source. The data ends with padding."""
     byte_counts = sources[:, 1] - sources[:, 0]
-    max_size = byte_counts.sum() + (byte_counts.sum() // _BLOCK_LENGTH + len(sources)) * _HEADER_SIZE + _WORD_SIZE
+    max_size = byte_counts.sum() + (byte_counts.sum() // _BLOCK_LENGTH + len(sources)) * _HEADER_SIZE + 2 * _WORD_SIZE
     packed = Rows(np.zeros(len(sources) + 1, np.int64), np.empty(max_size, np.uint8))
-    _pack_blocks(sources, packed.data.ctypes.data, packed.offsets)
+    _pack_blocks(sources, packed.data.ctypes.data, packed.offsets, *np.empty((2, 2 * _BLOCK_LENGTH), np.int64))
     return packed
 
 

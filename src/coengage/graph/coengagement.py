@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.budgets import ListBudget, SamplingBudget, get_lengths
+from coengage.graph.gather import take_elements
 from coengage.graph.packing import pack_operand
 from coengage.graph.products import Operand, References, multiply_capped
 from coengage.graph.sampling import Engagements
@@ -37,18 +38,27 @@ def group_engagements(
     # Equal weights keep their order, so a random order within windows keeps low indexes from becoming hubs.
     order = sort_lexically(windows << 12 | engagements.window_hashes & 0xFFF)
 
-    targets = order[(engagements.user_degrees > 0)[order]]
-    window_offsets = compute_offsets(np.bincount(windows[targets], minlength=first_windows[-1]))
-    factors = compute_user_join_factors(engagements.user_degrees[targets])
-    engagers = NeighborLists(window_offsets, engagements.users[targets], factors)
+    targets = order.compress(take_elements(engagements.user_degrees > 0, order))
+    window_offsets = compute_offsets(np.bincount(take_elements(windows, targets), minlength=first_windows[-1]))
+    factors = compute_user_join_factors(take_elements(engagements.user_degrees, targets))
+    engagers = NeighborLists(window_offsets, take_elements(engagements.users, targets), factors)
 
-    joined = order[(engagements.probabilities > 0)[order]]
-    offsets, weights = compute_offsets(np.bincount(rows[joined], minlength=len(degrees))), engagements.weights[joined]
-    repeat_weights = weights / engagements.probabilities[joined]
+    joined = order.compress(take_elements(engagements.probabilities > 0, order))
+    offsets, weights = (
+        compute_offsets(np.bincount(take_elements(rows, joined), minlength=len(degrees))),
+        take_elements(engagements.weights, joined),
+    )
+    repeat_weights = weights / take_elements(engagements.probabilities, joined)
     edge_caps = np.where(degrees > MAX_DEGREE_WITH_USER_EDGES, 0, edge_cap)
     return ItemSample(
         pack_operand(engagers),
-        References(offsets, engagements.segments[joined], weights, engagements.time_positions[joined], repeat_weights),
+        References(
+            offsets,
+            take_elements(engagements.segments, joined),
+            weights,
+            take_elements(engagements.time_positions, joined),
+            repeat_weights,
+        ),
         select_top(engagers._replace(offsets=window_offsets[first_windows]), edge_caps),
     )
 

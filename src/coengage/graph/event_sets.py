@@ -1,29 +1,21 @@
 """Sorted sets of distinct events, whose merge is associative and idempotent."""
 
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from coengage.core.ids import hash_ids
-from coengage.core.rows import Rows, compute_offsets
-from coengage.events.checksum import hash_columns
+from coengage.core.ids import mix_bits
 from coengage.events.values import encode_values
+from coengage.graph.gather import take_columns, take_elements
 from coengage.graph.sorting import mark_run_starts, sort_lexically
-from coengage.jit.compile import compile_kernel
+from coengage.graph.vocabularies import Vocabulary, encode_ids, merge_vocabularies, select_used_ids
+from coengage.jit.intrinsics import compile_entry, compile_inline
 
-
-class Vocabulary(NamedTuple):
-    """Distinct IDs in index order: by hash, then by bytes."""
-
-    ids: Rows
-    hashes: NDArray[np.uint64]
-
-    def decode_ids(self) -> list[str]:
-        return [value.decode() for value in self.ids.to_arrow().to_pylist()]
+_PAIR_SEED = np.uint64(0x9E3779B97F4A7C15)  # That of `hash_columns`, so that pair hashes continue into checksums.
+_TIE_SHIFT = np.uint64(40)
 
 
 class Entries(NamedTuple):
@@ -46,34 +38,35 @@ class EventSet(NamedTuple):
 
     def select_entries(self, selection: NDArray[np.bool_] | NDArray[np.int64] | slice) -> "EventSet":
         """Keep the vocabularies, which may then have unused IDs."""
-        if isinstance(selection, np.ndarray) and selection.dtype == np.bool_ and selection.all():
+        if isinstance(selection, slice):
+            return self._replace(entries=Entries._make(column[selection] for column in self.entries))
+        if selection.dtype == np.bool_ and selection.all():
             return self
-        return self._replace(entries=Entries._make(column[selection] for column in self.entries))
+        rows = np.flatnonzero(selection) if selection.dtype == np.bool_ else cast(NDArray[np.int64], selection)
+        return self._replace(entries=take_columns(self.entries, rows))
 
     def hash_pairs(self) -> NDArray[np.uint64]:
-        return hash_columns(0, self.users.hashes[self.entries.users], self.items.hashes[self.entries.items])
+        _hash_pairs(
+            self.users.hashes, self.entries.users, hashes := take_elements(self.items.hashes, self.entries.items)
+        )
+        return hashes
 
 
-def encode_ids(ids: pa.ChunkedArray) -> tuple[Vocabulary, NDArray[np.uint32]]:
-    """Return the vocabulary of `ids` and the index of each. IDs are compared by their bytes."""
-    encoded = ids.cast(pa.large_binary()).combine_chunks().dictionary_encode()
-    hashes = hash_ids(encoded.dictionary)
-    order = sort_lexically(hashes)
-    if not mark_run_starts(hashes[order]).all():
-        table = pa.table({"hash": hashes, "id": encoded.dictionary})
-        order = pc.sort_indices(table, [("hash", "ascending"), ("id", "ascending")]).to_numpy()
-    ranks = np.empty(len(order), np.uint32)
-    ranks[order] = np.arange(len(order), dtype=np.uint32)
-    return Vocabulary(Rows.from_arrow(encoded.dictionary.take(order)), hashes[order]), ranks[encoded.indices.to_numpy()]
+@compile_inline
+def _hash_pair(user_hash: np.uint64, item_hash: np.uint64) -> np.uint64:
+    return mix_bits(mix_bits(_PAIR_SEED ^ user_hash) ^ item_hash)
+
+
+@compile_entry
+def _hash_pairs(user_hashes: NDArray[np.uint64], users: NDArray[np.uint32], hashes: NDArray[np.uint64]) -> None:
+    """Replace the items' `hashes` by those of their pairs."""
+    for row in range(len(hashes)):
+        hashes[row] = _hash_pair(user_hashes[users[row]], hashes[row])
 
 
 def _compute_tie_keys(events: EventSet) -> NDArray[np.uint64]:
     """Return the keys that put a user's items of equal time in pseudorandom order."""
-    return events.hash_pairs() >> np.uint64(40) << np.uint64(32) | events.entries.items
-
-
-def _remove_copies(events: EventSet) -> EventSet:
-    return events.select_entries(mark_run_starts(*events.entries[:5]))
+    return events.hash_pairs() >> _TIE_SHIFT << np.uint64(32) | events.entries.items
 
 
 def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
@@ -97,58 +90,94 @@ def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
         epochs.max(initial=0) - epochs,
         values.max(initial=0) - values,
     )
-    return _remove_copies(events.select_entries(order))
+    events = events.select_entries(order)
+    return events.select_entries(mark_run_starts(*events.entries[:5]))
+
+
+def _share_vocabularies(left: EventSet, right: EventSet) -> tuple[EventSet, EventSet]:
+    """Return both sets with the unions of their vocabularies. Each stays sorted, since its IDs keep their order."""
+    vocabularies, *typed_indexes = zip(*map(merge_vocabularies, left[:3], right[:3]), strict=True)
+    left, right = (
+        EventSet._make([*vocabularies, Entries._make([*map(take_elements, indexes, entries[:3]), *entries[3:]])])
+        for indexes, entries in zip(typed_indexes, (left.entries, right.entries), strict=True)
+    )
+    return left, right
 
 
 def concatenate_sets(sets: Sequence[EventSet]) -> EventSet:
     """Unite the vocabularies. The result is sorted if each set's users precede those of the next."""
     if len(nonempty_sets := [events for events in sets if len(events.entries.users)]) <= 1:
         return (nonempty_sets or sets)[0]
-    *typed_vocabularies, entries = zip(*nonempty_sets, strict=True)
-    vocabularies, columns = [], list(zip(*entries, strict=True))
-    for column, parts in enumerate(typed_vocabularies):
-        vocabulary, indexes = encode_ids(pa.chunked_array([part.ids.to_arrow() for part in parts]))
-        starts = compute_offsets([len(part.hashes) for part in parts])[:-1]
-        columns[column] = tuple(indexes[start:][part] for start, part in zip(starts, columns[column], strict=True))
-        vocabularies.append(vocabulary)
-    return EventSet._make([*vocabularies, Entries._make(map(np.concatenate, columns))])
+    middle = len(nonempty_sets) // 2
+    left, right = _share_vocabularies(
+        concatenate_sets(nonempty_sets[:middle]), concatenate_sets(nonempty_sets[middle:])
+    )
+    return left._replace(entries=Entries._make(map(np.append, left.entries, right.entries)))
 
 
-@compile_kernel()
-def _merge_runs(entries: Entries, tie_keys: NDArray[np.uint64], middle: int) -> NDArray[np.int64]:
-    """Return the order of `entries`, which are sorted before and from `middle`. An event's latest copy is first."""
-    users, _, types, times, skews, epochs, values = entries
+@compile_inline
+def _get_tie_key(
+    entries: Entries, row: int, user_hashes: NDArray[np.uint64], item_hashes: NDArray[np.uint64]
+) -> tuple[np.uint64, np.uint32, np.uint32, np.uint64]:
+    """Return what orders the entries of one user and time. Only copies of an event have equal keys."""
+    pair_hash = _hash_pair(user_hashes[entries.users[row]], item_hashes[entries.items[row]])
+    return pair_hash >> _TIE_SHIFT, entries.items[row], entries.types[row], np.uint64(entries.skews[row])
 
-    def get_key(row: int) -> tuple[int, int, int, int, np.uint64, int]:
-        copy_key = -(epochs[row] << 16 | np.int64(values[row]))
-        return users[row], -times[row], tie_keys[row], types[row], np.uint64(skews[row]), copy_key
 
-    order, left, right = np.empty(len(users), np.int64), 0, middle
-    for index in range(len(order)):
-        is_left = right == len(order) or (left < middle and get_key(left) < get_key(right))
-        order[index] = left if is_left else right
-        left, right = left + is_left, right + (not is_left)
-    return order
+@compile_inline
+def _copy_entry(source: Entries, source_row: int, target: Entries, target_row: int) -> None:
+    row, index = np.uint64(source_row), np.uint64(target_row)
+    target.users[index], target.items[index] = source.users[row], source.items[row]
+    target.types[index], target.times[index] = source.types[row], source.times[row]
+    target.skews[index], target.epochs[index] = source.skews[row], source.epochs[row]
+    target.values[index] = source.values[row]
+
+
+@compile_entry
+def _merge_entries(
+    left: Entries, right: Entries, user_hashes: NDArray[np.uint64], item_hashes: NDArray[np.uint64], output: Entries
+) -> int:
+    """Write the union, with the latest copy of each event, and return its size."""
+    left_row = right_row = count = len(output.users) - len(left.users) - len(right.users)  # Zero, but no literal.
+    while left_row < len(left.users) or right_row < len(right.users):
+        is_left, is_copy = right_row == len(right.users), False
+        if left_row < len(left.users) and not is_left:
+            left_key, right_key = (
+                (left.users[left_row], -left.times[left_row]),
+                (right.users[right_row], -right.times[right_row]),
+            )
+            is_left = left_key < right_key
+            if left_key == right_key:
+                left_tie = _get_tie_key(left, left_row, user_hashes, item_hashes)
+                right_tie = _get_tie_key(right, right_row, user_hashes, item_hashes)
+                is_left, is_copy = left_tie < right_tie, left_tie == right_tie
+        if is_copy:
+            is_left = (left.epochs[left_row], left.values[left_row]) > (
+                right.epochs[right_row],
+                right.values[right_row],
+            )
+        if is_left:
+            _copy_entry(left, left_row, output, count)
+        else:
+            _copy_entry(right, right_row, output, count)
+        left_row, right_row, count = left_row + (is_left or is_copy), right_row + (not is_left or is_copy), count + 1
+    return count
 
 
 def merge_sets(stored: Sequence[EventSet], new: EventSet) -> EventSet:
     """Return the union. The users of each of `stored` precede those of the next."""
-    events = concatenate_sets([*stored, new])
-    middle = len(events.entries.users) - len(new.entries.users)
-    if middle in (0, len(events.entries.users)):
-        return events
-    return _remove_copies(events.select_entries(_merge_runs(events.entries, _compute_tie_keys(events), middle)))
+    if not (len(new.entries.users) and any(len(events.entries.users) for events in stored)):
+        return concatenate_sets([*stored, new])
+    left, right = _share_vocabularies(concatenate_sets(stored), new)
+    capacity = len(left.entries.users) + len(right.entries.users)
+    output = Entries._make(np.empty(capacity, column.dtype) for column in left.entries)
+    count = _merge_entries(left.entries, right.entries, left.users.hashes, left.items.hashes, output)
+    return left._replace(entries=output).select_entries(slice(count))
 
 
 def remove_unused_ids(events: EventSet) -> EventSet:
-    vocabularies, columns = list(events[:3]), list[NDArray[Any]](events.entries._asdict().values())
-    for column, (ids, hashes) in enumerate(events[:3]):
-        is_used = np.zeros(len(hashes), np.bool_)
-        is_used[columns[column]] = True
-        if not is_used.all():
-            vocabularies[column] = Vocabulary(ids.take(np.flatnonzero(is_used)), hashes[is_used])
-            columns[column] = compute_offsets(is_used).astype(np.uint32)[columns[column]]
-    return EventSet._make([*vocabularies, Entries._make(columns)])
+    vocabularies, columns = zip(*map(select_used_ids, events[:3], events.entries[:3]), strict=True)
+    return EventSet._make([*vocabularies, Entries._make([*columns, *events.entries[3:]])])
 
 
 def mark_distinct_events(events: EventSet, *, latest: bool) -> NDArray[np.bool_]:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from coengage.core.aggregates import MAX_LEVEL, MAX_USED_LEVEL, RetentionRule
 from coengage.graph.event_sets import Entries, EventSet, advance_future_times, mark_distinct_events
+from coengage.graph.gather import take_elements
 from coengage.graph.sorting import find_distinct, mark_run_starts, sort_lexically
 from coengage.jit.compile import compile_kernel
 
@@ -90,7 +91,12 @@ def compute_levels(events: EventSet, rule: RetentionRule) -> tuple[NDArray[np.ui
 
 
 def mark_listed_types(events: EventSet, event_types: Collection[str]) -> NDArray[np.bool_]:
-    return np.array([name in event_types for name in events.types.decode_ids()], np.bool_)[events.entries.types]
+    is_listed = np.array([name in event_types for name in events.types.decode_ids()], np.bool_)
+    return (
+        np.ones(len(events.entries.types), np.bool_)
+        if is_listed.all()
+        else take_elements(is_listed, events.entries.types)
+    )
 
 
 def count_unlisted_types(events: EventSet, event_types: Collection[str]) -> dict[str, int]:

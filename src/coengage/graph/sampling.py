@@ -14,6 +14,7 @@ from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.events.checksum import hash_columns
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import SamplingBudget
+from coengage.graph.gather import take_columns
 from coengage.graph.lists import get_entry_positions, get_entry_rows, repeat_rows
 from coengage.graph.packing import pack_operand
 from coengage.graph.products import References
@@ -143,8 +144,7 @@ def sample_users(
     user_degrees = np.diff(histories.offsets).astype(np.uint32)
     histories = select_graph_entries(histories, budget)
     offsets, times = histories.offsets, histories.timestamps
-    feature_rows = histories.items.astype(np.int64)
-    items = ItemFeatures._make(np.take(column, feature_rows) for column in features)
+    items = take_columns(features, histories.items)
     entry_degrees = repeat_rows(user_degrees, offsets)
     sample_bits, window_hashes, priority_bits, reader_hashes = draw_random_bits(histories, seed)
 
@@ -175,7 +175,7 @@ def sample_users(
     edge_weights = compute_user_item_weights(histories.weights, ranks, items.target_factors, log)
     return UserSample(
         pack_operand(segments, time_steps),
-        Engagements._make(column[sampled] for column in engagements),
+        take_columns(engagements, sampled),
         select_windows(
             offsets, user_degrees, items.degrees, items.first_windows, priority_bits, reader_hashes, log, budget
         ),

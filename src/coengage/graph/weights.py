@@ -1,6 +1,5 @@
 """The formulas of all edge weights. A node's degree counts its distinct U-I edges before sampling."""
 
-from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -9,6 +8,7 @@ from numpy.typing import NDArray
 from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists
 from coengage.graph.aggregation import Histories
+from coengage.graph.gather import sum_by_index
 from coengage.graph.influence import compute_earned_influence
 from coengage.graph.lists import repeat_weights, sum_rows
 from coengage.graph.packing import SCORE_SHIFT
@@ -100,8 +100,9 @@ def sum_item_statistics(
     items: NDArray[np.uint32], terms: ItemStatistics, decay: NDArray[np.float32], item_count: int = 0
 ) -> ItemStatistics:
     """Combine the `terms` of each item. `decay` converts each term to the reference time."""
-    indexes, columns = items.astype(np.int64), chain(terms[:4], (column * decay for column in terms[4:]))
-    return ItemStatistics._make(np.bincount(indexes, column, item_count).astype(column.dtype) for column in columns)
+    degrees, weights = np.stack(terms[:2]), np.stack(terms[2:])
+    weights[2:] *= decay
+    return ItemStatistics(*sum_by_index(items, degrees, item_count), *sum_by_index(items, weights, item_count))
 
 
 def compute_item_statistics(

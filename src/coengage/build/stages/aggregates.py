@@ -32,13 +32,13 @@ from coengage.events.values import append_values
 from coengage.graph.event_sets import (
     Entries,
     EventSet,
-    Vocabulary,
     concatenate_sets,
     create_event_set,
     merge_sets,
     remove_future_copies,
     remove_unused_ids,
 )
+from coengage.graph.gather import sum_by_index, take_elements
 from coengage.graph.retention import (
     EventLimit,
     compute_levels,
@@ -47,6 +47,7 @@ from coengage.graph.retention import (
     select_retained,
 )
 from coengage.graph.sorting import sort_lexically
+from coengage.graph.vocabularies import Vocabulary
 
 RowFilter: TypeAlias = Callable[[pa.Table], pa.Table]
 
@@ -234,13 +235,24 @@ def _remove_outdated(events: EventSet, stored_offset: int, first_epoch: int, row
     # Only a deletion after `stored_offset` removes these rows, and it removes all of the user's stored events.
     users = pa.table({"user_id": events.users.ids.to_arrow()})
     is_user_kept = mark_kept_rows(users, timestamp=MAX_TIMESTAMP)
-    is_kept = is_user_kept[events.entries.users] & (events.entries.epochs >= first_epoch)
+    is_kept = take_elements(is_user_kept, events.entries.users) & (events.entries.epochs >= first_epoch)
     # An amendment of an earlier deletion removes single events of a returning user.
     if (is_returning := is_user_kept & ~mark_kept_rows(users, timestamp=UNKNOWN_TIMESTAMP)).any():
         indexes = np.flatnonzero(is_kept & is_returning[events.entries.users])
         rows = _decode_entries(events.select_entries(indexes)).drop_columns("acknowledged_at")
         is_kept[indexes] = mark_kept_rows(rows, is_legacy=True)  # Their timestamps have already been checked.
     return events.select_entries(is_kept)
+
+
+def _count_levels(events: EventSet, levels: NDArray[np.uint16], is_counted: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Return the number of counted events by level, and the summed lengths of their user and item IDs."""
+    terms = np.stack([is_counted, is_counted], dtype=np.int64)
+    user_sizes, item_sizes = (
+        take_elements(np.diff(vocabulary.ids.offsets).astype(np.uint16), indexes)
+        for vocabulary, indexes in zip(events[:2], events.entries[:2], strict=True)
+    )
+    terms[1] *= user_sizes + item_sizes
+    return sum_by_index(levels.astype(np.uint32), terms, MAX_LEVEL + 1)
 
 
 def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
@@ -267,10 +279,7 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
         events = events._replace(entries=events.entries._replace(epochs=epochs))
     levels, is_counted = compute_levels(events, rule)
     is_counted &= mark_listed_types(events, inputs.event_types)
-    level_counts = np.bincount(levels[is_counted], minlength=MAX_LEVEL + 1)
-    id_bytes = np.diff(events.users.ids.offsets)[events.entries.users]
-    id_bytes += np.diff(events.items.ids.offsets)[events.entries.items]
-    level_id_bytes = np.bincount(levels, id_bytes * is_counted, MAX_LEVEL + 1).astype(np.int64)
+    level_counts, level_id_bytes = _count_levels(events, levels, is_counted)
     events = events.select_entries((levels <= inputs.max_level) & ~mark_listed_types(events, inputs.evicted_types))
     file = write_part(store, inputs.name, part, events)
     has_values, removed_counts = bool(events.entries.values.any()), count_unlisted_types(events, inputs.event_types)

@@ -18,7 +18,6 @@ from coengage.build.tables import (
     read_lists,
     read_messages,
     read_shuffle,
-    select_columns,
     write_columns,
     write_lists,
     write_messages,
@@ -28,6 +27,7 @@ from coengage.core.files import FileReference
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.aggregation import Histories
 from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
+from coengage.graph.gather import take_columns, take_elements
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
 from coengage.graph.products import Operand, References
 from coengage.graph.records import get_record_count, sample_edges
@@ -84,7 +84,7 @@ class HistoryFiles(NamedTuple):
 def read_histories(store: Store, files: HistoryFiles) -> Histories:
     [histories] = read_messages(store, [files.histories], 0, Histories)
     [items] = read_messages(store, [files.item_indexes], 0, _ItemIndexes)
-    return histories._replace(items=items.indexes[histories.items])
+    return histories._replace(items=take_elements(items.indexes, histories.items))
 
 
 class SampleResult(NamedTuple):
@@ -122,7 +122,7 @@ def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> Samp
         plan.lists.cross_type_edges,
         plan.config.seed,
     )
-    engagements = select_columns(sample.engagements, sort_lexically(sample.engagements.items))
+    engagements = take_columns(sample.engagements, sort_lexically(sample.engagements.items))
     engagements = engagements._replace(segments=engagements.segments.astype(np.uint32))
     offsets = np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM])
     return SampleResult(
@@ -132,7 +132,7 @@ def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> Samp
         write_messages(store, "window-references", partition, [sample.window_references]),
         write_lists(store, get_table_name(NodeType.USER, NodeType.ITEM, "edges"), partition, sample.item_edges),
         sample.segments.row_count,
-        int(np.diff(sample.segments.offsets)[sample.engagements.segments].sum()),
+        int(take_elements(np.diff(sample.segments.offsets), sample.engagements.segments).sum()),
     )
 
 

@@ -14,7 +14,6 @@ from coengage.build.plan import find_partition_offsets
 from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tables import (
     read_shuffle,
-    select_columns,
     write_columns,
     write_messages,
     write_shuffle,
@@ -26,7 +25,8 @@ from coengage.core.rows import Rows, compute_offsets
 from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import ValueCounts, count_values, fold_pairs
 from coengage.graph.budgets import SamplingBudget
-from coengage.graph.event_sets import EventSet, encode_ids, remove_future_copies
+from coengage.graph.event_sets import EventSet, remove_future_copies
+from coengage.graph.gather import take_columns, take_elements
 from coengage.graph.influence import compute_trend_weights
 from coengage.graph.lists import repeat_rows
 from coengage.graph.sampling import create_item_features
@@ -37,6 +37,7 @@ from coengage.graph.trends import (
     count_trends,
     sum_trend_counts,
 )
+from coengage.graph.vocabularies import encode_ids
 from coengage.graph.weights import (
     ItemStatistics,
     compute_decay,
@@ -106,8 +107,8 @@ class AggregateResult(NamedTuple):
 def _describe_types(events: EventSet, inputs: AggregateInputs) -> dict[str, RetainedEvents]:
     descriptions = {}
     for index, name in enumerate(events.types.decode_ids()):
-        is_selected = events.entries.types == index
-        if name in inputs.event_weights and len(times := events.entries.times[is_selected]):
+        rows = np.flatnonzero(events.entries.types == index)
+        if name in inputs.event_weights and len(times := take_elements(events.entries.times, rows)):
             ages = np.maximum(inputs.events.rule.cut_time_ms - times[times > 0], 0) // 1000
             median_age, max_age = (int(np.median(ages)), int(ages.max())) if len(ages) else (None, None)
             descriptions[name] = RetainedEvents(len(times), median_age, max_age, inputs.median_values.get(name))
@@ -145,7 +146,7 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking, len(items.hashes))
     last_time = int(histories.timestamps.max(initial=0))
     trend_weights = repeat_rows(compute_trend_weights(np.diff(histories.offsets)), histories.offsets)
-    event_gains.gains[:] *= trend_weights[event_gains.pairs]
+    event_gains.gains[:] *= take_elements(trend_weights, event_gains.pairs)
     trends = count_trends(event_gains, histories, last_time)
     report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends)
     offsets = find_partition_offsets(items.hashes, inputs.partition_count)
@@ -233,7 +234,7 @@ def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResul
     statistics = sum_item_statistics(indexes, reports.statistics, decay)
     degrees, pair_count = statistics.degrees, inputs.pair_count
     features, window_count = create_item_features(statistics, pair_count, inputs.ranking, inputs.sampling)
-    replies = select_columns(features, indexes.astype(np.int64))
+    replies = take_columns(features, indexes)
     popular = _select_top_items(statistics.popularity, POPULAR_LENGTH, len(inputs.aggregates))
     return IndexResult(
         write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),

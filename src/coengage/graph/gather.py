@@ -1,0 +1,61 @@
+"""Reads and sums at random indexes. Unlike NumPy's, these loops prefetch, and don't convert 32-bit indexes first."""
+
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.graph.sorting import Integers
+from coengage.jit.intrinsics import compile_entry, prefetch
+
+Columns = TypeVar("Columns", bound=NamedTuple)  # Its fields are arrays, or named tuples of the same kind.
+
+PREFETCH_DISTANCE = 24  # In indexes.
+
+
+@compile_entry
+def _take_elements(values: Integers, indexes: Integers, output: Integers) -> bool:
+    """Return whether all `indexes` are within `values`."""
+    address, count = np.int64(values.ctypes.data), len(indexes)
+    for position in range(count):
+        prefetch(address + values.itemsize * np.int64(indexes[np.uint64(min(position + PREFETCH_DISTANCE, count - 1))]))
+        index = np.uint64(indexes[position])
+        if index >= np.uint64(len(values)):
+            return False
+        output[position] = values[index]
+    return True
+
+
+def _view_as_unsigned(array: NDArray[Any]) -> Integers:
+    """All element types of one size then share a compiled kernel."""
+    return np.require(array, requirements=("C", "W")).view(f"u{array.itemsize}")
+
+
+def take_elements(values: NDArray[Any], indexes: Integers) -> NDArray[Any]:
+    """Return `values[indexes]`, for one dimension and non-negative `indexes`."""
+    output = np.empty(len(indexes), values.dtype)
+    if not _take_elements(_view_as_unsigned(values), _view_as_unsigned(indexes), _view_as_unsigned(output)):
+        raise IndexError(f"indexes from {indexes.min()} to {indexes.max()} exceed values of length {len(values)}")
+    return output
+
+
+def take_columns(columns: Columns, indexes: Integers) -> Columns:
+    return columns._make(take_elements(column, indexes) for column in columns)
+
+
+@compile_entry
+def _sum_by_index(indexes: NDArray[np.uint32], terms: NDArray[Any], sums: NDArray[np.float64]) -> None:
+    address, count = np.int64(sums.ctypes.data), len(indexes)
+    for position in range(count):
+        next_address = address + sums.strides[0] * np.int64(indexes[min(position + PREFETCH_DISTANCE, count - 1)])
+        prefetch(next_address)
+        prefetch(next_address + sums.strides[0] - 1)
+        for column in range(len(terms)):
+            sums[indexes[position], column] += terms[column, position]
+
+
+def sum_by_index(indexes: NDArray[np.uint32], terms: NDArray[Any], min_count: int = 0) -> NDArray[Any]:
+    """Return `np.bincount(indexes, row, min_count)` for each row of `terms`, with their type."""
+    sums = np.zeros((max(int(indexes.max(initial=0)) + bool(len(indexes)), min_count), len(terms)))
+    _sum_by_index(indexes, np.ascontiguousarray(terms), sums)
+    return sums.T.astype(terms.dtype, order="C")
