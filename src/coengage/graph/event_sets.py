@@ -1,7 +1,7 @@
 """Sorted sets of distinct events, whose merge is associative and idempotent."""
 
 from collections.abc import Sequence
-from typing import NamedTuple, cast
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import pyarrow as pa
@@ -112,7 +112,8 @@ def concatenate_sets(sets: Sequence[EventSet]) -> EventSet:
     left, right = _share_vocabularies(
         concatenate_sets(nonempty_sets[:middle]), concatenate_sets(nonempty_sets[middle:])
     )
-    return left._replace(entries=Entries._make(map(np.append, left.entries, right.entries)))
+    columns: list[tuple[Any, ...]] = list(zip(left.entries, right.entries, strict=True))
+    return left._replace(entries=Entries._make(map(np.concatenate, columns)))
 
 
 @compile_inline
