@@ -16,7 +16,7 @@ from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import get_shard_slots
 from coengage.graph.aggregation import Histories
 from coengage.index import encoders
-from coengage.index.formats import CODE_COUNT, ITEM_IDS, NO_INDEX
+from coengage.index.formats import CODE_COUNT, FORMAT_VERSION, ITEM_IDS, NO_INDEX
 
 
 @dataclass
@@ -198,6 +198,7 @@ def write_graph(
         "ranking": RankingConfig(),
     }
     return Manifest(
+        serving_format_version=FORMAT_VERSION,
         build_id=build_id,
         user_count=first_index + len(users),
         item_count=first_index + len(items),

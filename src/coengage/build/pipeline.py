@@ -63,6 +63,7 @@ from coengage.events.checksum import format_checksum
 from coengage.events.schema import EventSource
 from coengage.graph.pagerank import NodeType
 from coengage.graph.retention import EventLimit
+from coengage.index.formats import FORMAT_VERSION
 from coengage.live.version_size import compute_image_bytes, estimate_table_bytes
 
 # Each stage's typical share of a large build's time.
@@ -261,6 +262,7 @@ def build_graph(
     ignored_event_counts = sum((Counter(result.ignored_event_counts) for result in indexed.aggregates), Counter[str]())
     ignored_event_counts |= Counter(aggregates.evicted_type_counts)
     header = Manifest(
+        serving_format_version=FORMAT_VERSION,
         build_id=build_id,
         log_offset=log_offset,
         cut_time_ms=cut_time_ms,

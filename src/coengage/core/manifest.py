@@ -80,6 +80,7 @@ class Manifest(BaseModel, frozen=True):
     """A graph's files and provenance. A version number is assigned only at publication."""
 
     format_version: Literal[1] = 1
+    serving_format_version: int | None = None  # Of the serving files. Unknown up to release 0.5.1.
     build_id: str
     log_offset: int
     cut_time_ms: int

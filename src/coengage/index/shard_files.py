@@ -1,13 +1,14 @@
 """One shard's memory-mapped serving files, grouped by table."""
 
 import itertools
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from coengage.core.array_file import Arrays, decode_arrays, map_file
+from coengage.core.array_file import Arrays, decode_arrays, encode_arrays, map_arrays, map_file
 from coengage.core.errors import CorruptFileError
-from coengage.core.files import FileReference
+from coengage.core.files import FileReference, describe_file, write_atomically
 from coengage.core.manifest import Manifest
 from coengage.index.formats import (
     CLUSTER_LISTS,
@@ -33,13 +34,8 @@ class ShardFiles:
         """`files_path` is the directory of the files, or their image."""
         references = manifest.get_serving_files(shard)
         self.files = list(map(decode_arrays, map_files(references, files_path)))
-        common_files = [arrays for arrays in self.files if "cluster_shape" in arrays]
-        if len(common_files) != 1:
-            raise CorruptFileError(f"expected 1 file with the common arrays, got {len(common_files)}")
-        self.common = common_files[0]
-        for file, arrays in sorted(
-            zip(references, self.files, strict=True), key=lambda pair: pair[1] is not self.common
-        ):
+        self.common = _find_common_file(self.files)
+        for file, arrays in zip(references, self.files, strict=True):
             convert_file(file.name, arrays, self.common)
         self.cluster_count, self.branch_count = map(int, self.common["cluster_shape"])
         self.item_count = int(self.common["item_boundaries"][-1])
@@ -86,6 +82,36 @@ class ShardFiles:
     def get_index_count(self, table: int) -> int:
         """Return the number of nodes that the entries of `table` can refer to."""
         return self.get_boundaries(USER_LISTS)[-1] if table == USER_LISTS else self.item_count
+
+
+def _find_common_file(files: Sequence[Arrays]) -> Arrays:
+    common_files = [arrays for arrays in files if "cluster_shape" in arrays]
+    if len(common_files) != 1:
+        raise CorruptFileError(f"expected 1 file with the common arrays, got {len(common_files)}")
+    return common_files[0]
+
+
+def write_converted_files(manifest: Manifest, shard: int, directory: Path) -> Manifest:
+    """Write a shard's files in the current format beside the originals, and return a manifest that names them.
+
+    A server's processes then share one conversion. If the disk is full, return `manifest`, so that each makes its own.
+    """
+    common = _find_common_file([map_arrays(directory / file.name) for file in manifest.common_files])
+    output_name, shard_files = f"{manifest.build_id}/converted-{shard}", list(manifest.shard_files)
+
+    def write_file(file: FileReference) -> FileReference:
+        convert_file(file.name, arrays := map_arrays(directory / file.name), common)
+        name, chunks = f"{output_name}/{file.name}", encode_arrays(arrays)
+        write_atomically(directory / name, chunks, sync=False)
+        return describe_file(name, chunks)
+
+    try:
+        common_files = list(map(write_file, manifest.common_files))
+        shard_files[shard] = list(map(write_file, shard_files[shard]))
+    except OSError:
+        shutil.rmtree(directory / output_name, ignore_errors=True)
+        return manifest
+    return manifest.model_copy(update={"common_files": common_files, "shard_files": shard_files})
 
 
 def compute_image_offsets(files: Sequence[FileReference]) -> list[int]:

@@ -1,4 +1,4 @@
-"""Converts the arrays of a serving file of an earlier format version, in memory, when it is loaded.
+"""Converts the arrays of a serving file of an earlier format version when it is loaded.
 
 Release 0.4.0 wrote version 2, 0.5.0 version 4, and 0.5.1 version 6. Each conversion changes one file's arrays in place,
 and skips the tables that the file doesn't have.
@@ -38,7 +38,7 @@ _CONVERSIONS: list[tuple[range, Callable[[FileArrays, Arrays], None]]] = [
 
 
 def convert_file(name: str, arrays: FileArrays, common: Arrays) -> None:
-    """`common` is the file with the common arrays, which must be converted first."""
+    """`common` is the file with the common arrays. Conversions read only those that none of them changes."""
     format_version = arrays["format_version"].tolist() if "format_version" in arrays else None
     if format_version not in ([2], [4], [5], [6], [FORMAT_VERSION]):
         raise CorruptFileError(f"serving file {name} has {format_version=}, expected {FORMAT_VERSION}")

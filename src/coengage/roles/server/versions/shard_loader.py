@@ -13,6 +13,8 @@ from typing import NamedTuple, NoReturn
 from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.core.manifest import Manifest
 from coengage.core.tasks import start_task
+from coengage.index.formats import FORMAT_VERSION
+from coengage.index.shard_files import write_converted_files
 from coengage.index.validation import validate_shard
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
@@ -61,6 +63,9 @@ class ShardLoader:
                         await self._release_live_state(standby.image_path)
                     return standby._replace(resources=standby.resources.pop_all(), retraction_bound=retraction_bound)
             await standby.resources.aclose()
+        if manifest.serving_format_version != FORMAT_VERSION:
+            await self.fetch_files(manifest, shard, peers)
+            manifest = await asyncio.to_thread(write_converted_files, manifest, shard, self._files.directory)
         files = manifest.get_serving_files(shard)
         if self._allocator.get_total_size() > max_other_bytes:
             await self._allocator.finish_releases()
