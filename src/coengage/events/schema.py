@@ -54,7 +54,8 @@ EVENT_FIELDS = (
         pa.int64(),
         int | float | str,
         Annotated[float, Meta(ge=MIN_TIMESTAMP, le=MAX_UNIX_NUMBER)] | Annotated[datetime, Meta(tz=True)],
-        "RFC 3339, or a Unix time in any unit. Defaults to now, or to unknown for backfill. Retries need it.",
+        "RFC 3339, or a Unix time in any unit. A number whose unit is ambiguous is refused. "
+        "Defaults to now, or to unknown for backfill. Retries need it.",
         "timestamp_column",
         alias_pattern=(
             "(unix|utc|epoch)?"
