@@ -70,6 +70,10 @@ def test_only_the_misspelled_request_is_refused(servers, target, names):
     assert [status for status, _ in responses] == [200 if name == "in_stock" else 400 for name in names]
 
 
+def set_servers(forwarder, peers):
+    forwarder.set_routes([ShardRoute(ready=tuple(peer.config.node.address for peer in peers))])
+
+
 @contextlib.asynccontextmanager
 async def open_forwarder(monkeypatch, first_peers, other_peers=()):
     """The last probes have found only `first_peers`."""
@@ -78,11 +82,11 @@ async def open_forwarder(monkeypatch, first_peers, other_peers=()):
     forwarder = failover.ReadForwarder(first_peers[0].config)
     forwarder._own_address = ""
     async with forwarder._session:
-        forwarder.set_servers(peer.config.node.address for peer in first_peers)
+        set_servers(forwarder, first_peers)
         await forwarder._probe_servers(forwarder._urls)
         assert len(forwarder._current_urls) == len(first_peers)
         forwarder._probed_at = time.monotonic()
-        forwarder.set_servers(peer.config.node.address for peer in (*first_peers, *other_peers))
+        set_servers(forwarder, [*first_peers, *other_peers])
         yield forwarder
 
 
@@ -91,7 +95,7 @@ async def test_requests_that_together_exceed_the_body_limit_are_answered(servers
     request_count = MAX_BODY_BYTES // (MAX_ID_BYTES * MAX_EXCLUDE_ITEMS)
     requests = [Request(b"user-1", count, exclude_items=item_ids) for count in range(1, request_count + 1)]
     async with open_forwarder(monkeypatch, servers[1:]) as forwarder:
-        result = await forwarder.forward_batch(create_batch(requests), None)
+        result = await forwarder.forward_batch(create_batch(requests), None, is_own_shard=False)
     bodies = [json.loads(response.partition(b"\r\n\r\n")[2]) for response in result.responses]
     assert [len(body["items"]) for body in bodies] == [request.count for request in requests]
 
@@ -109,5 +113,5 @@ async def test_read_leaves_a_peer_that_loses_its_version_at_a_switch(servers, mo
     with start_server(tmp_path) as switching:
         switching._state.write(ServingState(version=1))  # It has no lease, so a read waits for the switch.
         async with open_forwarder(monkeypatch, [switching], servers[1:]) as forwarder:
-            result = await forwarder.forward_batch(create_batch([Request(b"user-1")]), None)
+            result = await forwarder.forward_batch(create_batch([Request(b"user-1")]), None, is_own_shard=False)
     assert [decode_status(response)[0] for response in result.responses] == [200]

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.slots import compute_slot, get_shard_slots
 from coengage.core.tasks import start_task
 from coengage.retrieval.attributes.names import find_name_errors
 from coengage.retrieval.engine import RequestGroup
@@ -44,15 +45,28 @@ class Responder:
             self._answer_by_version(batch)
 
     async def _forward_batch(self, batch: Batch) -> None:
-        groups = {value: batch.select_min_versions([value]) for value in batch.list_min_versions()}
+        forwards = [
+            self._forward_requests(requests, value, is_own_shard)
+            for value in batch.list_min_versions()
+            for is_own_shard, requests in self._split_own_users(batch.select_min_versions([value]), value).items()
+        ]
         try:
-            await asyncio.gather(*map(self._forward_requests, groups.values(), groups))
+            await asyncio.gather(*forwards)
         finally:
             self.running_count -= 1
 
-    async def _forward_requests(self, batch: Batch, min_version: int) -> None:
+    def _split_own_users(self, batch: Batch, min_version: int) -> dict[bool, Batch]:
+        """Return the requests by whether this server can rank them, if no other replica of its shard is current."""
+        if not (snapshot := self._retriever.get_snapshot(_decode_min_version(min_version))):
+            return {False: batch}
+        slots, rows = get_shard_slots(snapshot.loaded.shard, snapshot.loaded.manifest.shard_count), defaultdict(list)
+        for row, user_id in enumerate(batch.list_user_ids()):
+            rows[bool(user_id) and compute_slot(user_id) in slots].append(row)
+        return {is_own_shard: batch.select_rows(rows[is_own_shard]) for is_own_shard in rows}
+
+    async def _forward_requests(self, batch: Batch, min_version: int, is_own_shard: bool = False) -> None:
         try:
-            result = await self._forwarder.forward_batch(batch, _decode_min_version(min_version))
+            result = await self._forwarder.forward_batch(batch, _decode_min_version(min_version), is_own_shard)
         except UnavailableError:
             self._answer_by_version(batch, may_forward=False)
             return

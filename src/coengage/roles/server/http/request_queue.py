@@ -93,11 +93,14 @@ class Batch:
         is_uniform, first_value = _compare_min_versions(self.data)
         return (first_value,) if is_uniform else set(self.records["min_version"].tolist())
 
+    def list_user_ids(self) -> list[bytes]:
+        pairs = self.records[["user_id", "user_id_length"]].tolist()
+        return [user_id.ljust(length, b"\0") for user_id, length in pairs]  # NumPy strips final zeros.
+
     def list_requests(self) -> list[Request]:
         requests = []
-        for values in self.records.tolist():
-            fields = dict(zip(QUEUED_REQUEST.names or (), values, strict=True))
-            fields["user_id"] = fields["user_id"].ljust(fields["user_id_length"], b"\0")  # NumPy strips final zeros.
+        for values, user_id in zip(self.records.tolist(), self.list_user_ids(), strict=True):
+            fields = dict(zip(QUEUED_REQUEST.names or (), values, strict=True), user_id=user_id)
             fields |= {name: _unpack_ids(ctypes.string_at(*fields[name])) for name in LIST_NAMES}
             requests.append(Request(*(fields[name] for name in Request._fields)))
         return requests

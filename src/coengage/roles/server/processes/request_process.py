@@ -125,9 +125,7 @@ class RequestProcess:
 
     async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)
-        self._forwarder.set_servers(
-            address for shards in routes.values() for route in shards for address in route.ready
-        )
+        self._forwarder.set_routes([route for shards in routes.values() for route in shards])
 
     async def load_version(self, files: VersionLocation) -> None:
         async with self._version_lock:

@@ -32,7 +32,7 @@ class AdmissionRule:
 
     def record_service(self, count: int, started_at: float, now: float, has_backlog: bool) -> None:
         """Record that `count` requests were served. With `has_backlog`, the time until the next call counts too."""
-        seconds = now - min(started_at, self._busy_since)
+        seconds = now - (started_at if self._busy_since == math.inf else self._busy_since)
         decay = math.exp(-min(seconds / _AVERAGING_SECONDS, 1))
         self._seconds, self._count = decay * self._seconds + seconds, decay * self._count + count
         self._busy_since = now
