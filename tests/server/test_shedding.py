@@ -70,12 +70,19 @@ async def test_a_full_queue_refuses_more_and_answers_or_sheds_each_request_once(
     assert server.clients.sockets.queue.length == 0
 
 
+class RefuseAll(AdmissionRule):
+    capacity = 0
+
+    def is_overloaded(self, now):
+        return True
+
+
 def encode_traced_request(number):
     return encode_request(TARGET, headers=[f"X-Request-ID: id-{number}"])
 
 
 @pytest.fixture(params=[False, True], ids=["plain", "tls"])
-async def shed_connection(server, request, tmp_path, monkeypatch):
+async def shed_connection(server, request, tmp_path):
     """A direct socket of a server that sheds every recommendation request."""
     write_credentials(tmp_path / "secrets", ["127.0.0.1"])
     files = TlsFiles.from_directory(tmp_path / "secrets")
@@ -95,8 +102,7 @@ async def shed_connection(server, request, tmp_path, monkeypatch):
         with contextlib.ExitStack() as stack:
             tls_port = listener.sockets[0].getsockname()[1]
             connection = await asyncio.to_thread(open_connection)
-            monkeypatch.setattr(AdmissionRule, "capacity", 0)
-            monkeypatch.setattr(server.batcher._admission, "is_overloaded", lambda _: True)
+            server.batcher._admission = RefuseAll()
             server.batcher._request_cycle()
             yield connection
 

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from coengage.config.cluster import Scope
 from coengage.core.errors import AuthenticationError, PermissionDeniedError
 
+ACCESS_HEADERS = b"authorization", b"origin", b"host", b"user-agent"
 _LOOPBACK_PATTERN = re.compile(rb"(https?://)?(localhost|127(\.\d+){3}|\[::1\])(:\d+)?", re.IGNORECASE)
 
 
@@ -30,6 +31,12 @@ class AccessPolicy:
         for scope, keys in api_keys.items():
             for key in keys:
                 self._scopes.setdefault(_hash_key(key.encode()), set()).add(scope)
+
+    def list_read_headers(self, headers: Mapping[bytes, bytes]) -> tuple[bytes, ...]:
+        """Return the names of the `headers` whose values must stay the same for `check_access` to have one result."""
+        if self._scopes:
+            return (b"authorization",)
+        return (b"origin", b"host") if _LOOPBACK_PATTERN.fullmatch(headers.get(b"host", b"")) else ACCESS_HEADERS
 
     def check_access(self, required_scopes: tuple[Scope, ...], headers: Mapping[bytes, bytes]) -> None:
         """Refuse a request unless its `headers` (lowercase names) have a key with one of `required_scopes`, if any."""

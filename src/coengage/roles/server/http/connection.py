@@ -22,6 +22,7 @@ from coengage.roles.server.runtime.metrics import Counter
 
 MAX_PIPELINED_REQUESTS = 256
 MIN_BODY_BYTES_PER_SECOND = 16 << 10
+_MIN_ASSEMBLED_BODY_BYTES = 1 << 10
 _WRITE_BUFFER_BYTES = 16 << 10  # Beyond this, unsent bytes count toward the memory budget.
 
 
@@ -201,6 +202,18 @@ class HttpConnection(asyncio.Protocol):
         is_due = self._template is None and self._parsed_count.bit_count() == 1
         if is_due and (forms := add_form(self._forms, http_request, request, min_version)):
             self._template, self._forms = get_template(forms), forms
+
+    def match_assembled_request(self, request: HttpRequest, sequence: int) -> bool:
+        """Let a kernel decode a long body that has arrived in parts. Return whether that has queued the request."""
+        if len(request.body) < _MIN_ASSEMBLED_BODY_BYTES or not self._forms or self._parser is None:
+            return False
+        template = get_template(self._forms)
+        if not self._group.sockets.match_input(request.encode_message(), template, self._id, sequence)[0]:
+            return False
+        self._edits.pop(sequence, None)  # The record has the request ID.
+        self._template, self._parsed_count = template, 0
+        self._group.on_queued_requests()
+        return True
 
     def forget_template(self) -> None:
         self._leave_direct_mode()

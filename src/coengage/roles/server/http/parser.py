@@ -8,6 +8,7 @@ from typing import Protocol
 import httptools
 
 from coengage.core.errors import BatchTooLargeError, InvalidInputError, UnsupportedMediaTypeError
+from coengage.roles.server.http.access import ACCESS_HEADERS
 from coengage.roles.server.http.responses import HttpError
 
 MAX_URL_BYTES = 8 << 10
@@ -26,6 +27,7 @@ class HttpRequest:
     header_lines: list[tuple[bytes, bytes]]  # As received.
     keep_alive: bool
     body: bytearray = field(default_factory=bytearray)  # As received.
+    access_headers: tuple[bytes, ...] = ACCESS_HEADERS  # The names of those whose values can decide its access.
     received_at: float = 0.0  # The `read_clock` time at which a write reached this host.
     concurrent_until: float = 0.0  # It must not follow a write of the same ID that arrived after this time.
 
@@ -33,6 +35,12 @@ class HttpRequest:
         """Return the X-Request-ID header, or nothing unless it is short and printable."""
         request_id = self.headers.get(b"x-request-id")
         return request_id if request_id and _REQUEST_ID_PATTERN.fullmatch(request_id) else b""
+
+    def encode_message(self) -> bytes:
+        """Return the request as HTTP/1.1. That is valid only if it was sent without Transfer-Encoding."""
+        target = self.path.encode("latin-1") + (self.query and b"?" + self.query)
+        lines = b"%b %b HTTP/1.1" % (self.method.encode(), target), *map(b": ".join, self.header_lines)
+        return b"\r\n".join([*lines, b"", self.body])
 
     def is_compressed(self) -> bool:
         encoding = self.headers.get(b"content-encoding", b"").strip().lower()

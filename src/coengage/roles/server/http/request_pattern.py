@@ -37,8 +37,9 @@ _QUERY_MARKERS = {b"user_id": bytes([Marker.QUERY_USER_ID]), b"count": bytes([Ma
 _BODY_MARKERS = {"user_id": bytes([Marker.JSON_USER_ID]), "count": bytes([Marker.COUNT])} | {
     name: b"%c%d" % (Marker.JSON_LIST, LIST_NAMES.index(name)) for name in ("seed_items", "exclude_items", *_TERM_LISTS)
 }
-# Tracing and proxy headers, whose values vary between requests and which the server ignores.
-_VARIABLE_HEADER_PATTERN = re.compile(rb"x-.*|.*trace.*|.*-id|b3|baggage|cookie|date|forwarded|referer")
+# The headers of a recommendation request that the parser or the server reads. All others may vary between requests.
+_READ_HEADERS = {b"connection", b"content-length", b"proxy-connection", b"upgrade"}
+_VARIABLE_VALUE_PATTERN = re.compile(rb"[ -~]+")
 
 
 def create_pattern(request: HttpRequest) -> bytes | None:
@@ -53,7 +54,8 @@ def create_pattern(request: HttpRequest) -> bytes | None:
     elif request.method != "POST" or not (body := _mark_body(bytes(request.body))):
         return None
     lines = [b"%b %b HTTP/1.1" % (request.method.encode(), target)]
-    lines += [b"%b: %b" % (name, _mark_header_value(name.lower(), value, body)) for name, value in request.header_lines]
+    for name, value in request.header_lines:
+        lines.append(b"%b: %b" % (name, _mark_header_value(request, name.lower(), value)))
     return b"\r\n".join([*lines, b"", body])
 
 
@@ -83,9 +85,10 @@ def _mark_body(body: bytes) -> bytes:
     return b"%c%b" % (Marker.BODY_START, body) if b"\\" not in body and len(body) <= MAX_HEAD_BYTES else b""
 
 
-def _mark_header_value(name: bytes, value: bytes, body: bytes) -> bytes:
-    if body and name == b"content-length":
+def _mark_header_value(request: HttpRequest, name: bytes, value: bytes) -> bytes:
+    if request.body and name == b"content-length":
         return bytes([Marker.CONTENT_LENGTH])
     if name == b"x-request-id":
         return bytes([Marker.REQUEST_ID])
-    return bytes([Marker.HEADER_VALUE]) if _VARIABLE_HEADER_PATTERN.fullmatch(name) else value
+    is_read = name in _READ_HEADERS or name in request.access_headers
+    return value if is_read or not _VARIABLE_VALUE_PATTERN.fullmatch(value) else bytes([Marker.HEADER_VALUE])

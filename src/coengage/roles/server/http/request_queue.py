@@ -42,7 +42,7 @@ RECORD_SIZE, REPLY_OFFSET = QUEUED_REQUEST.itemsize, PACKED_REQUEST.itemsize
 ARRIVAL_TIME_OFFSET = REPLY_OFFSET + get_field_offset(Reply, "arrival_time")
 MAX_QUEUE_LENGTH = 8192
 # A kernel matches one input of up to this size without checking for space, so the queue keeps space for its worst case.
-MAX_INPUT_BYTES = 128 << 10
+MAX_INPUT_BYTES = 256 << 10
 _MAX_EXPANSION = (ID_HEADER_SIZE + MAX_NAME_BYTES + len(":1")) // len("1,")  # Each term repeats its attribute.
 MAX_DECODED_INPUT_BYTES = MAX_INPUT_BYTES * _MAX_EXPANSION + DECODED_ID_CAPACITY + MAX_TERM_BYTES
 MAX_INPUT_REQUESTS = MAX_INPUT_BYTES // MIN_REQUEST_BYTES + 1

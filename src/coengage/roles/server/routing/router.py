@@ -52,10 +52,13 @@ class Router:
     def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
         route = self.routes.get_route(request)
         if route.runner == "batcher":
+            if connection.match_assembled_request(request, sequence):
+                return
             arguments = route.handler(self.retriever, **route.parse_arguments(request))
             # Requests that match a template are not checked, and a reload may have followed this request's head.
             with contextlib.suppress(AuthenticationError, PermissionDeniedError):
                 self.access.check_access(route.scopes, request.headers)
+                request.access_headers = self.access.list_read_headers(request.headers)
                 connection.learn_template(request, *arguments)
             if sequence == 0 and self.batcher.is_too_late(connection.opened_at):
                 raise OverloadError(OVERLOAD_DETAIL)
