@@ -26,7 +26,7 @@ import uvloop
 
 from benchmarks.request_load import compile_program, compute_quantile, sample_user_ids
 from benchmarks.support.cluster_setup import build_cluster, copy_cluster, list_processes
-from coengage import AsyncClient, Client
+from coengage import AsyncClient, Client, UnavailableError
 from coengage.core.slots import SLOT_COUNT, compute_slot
 from coengage.evaluation.synthetic import Population
 from coengage.transport.credentials import write_credentials
@@ -38,13 +38,14 @@ from tests.support.waiting import wait_until
 POPULATION, CONFIG, SHARD_COUNT = Population(200_000), {"ranking": {"tune": False}}, 2
 GENERATOR_COUNT, ITEM_COUNT, ANY_PORT, WINDOW_SECONDS = 3, 200, 65535, 0.25
 CLIENTS = {  # The options of overload_generator.c. `connections` is per server and generator.
-    "fixed-pool": {"connections": 900, "rotate": 1},
+    "fixed-pool": {"connections": 600, "rotate": 1},
     "timeouts": {"connections": 2700, "timeout": 0.1},
     "retries-and-hedges": {"connections": 2700, "timeout": 0.1, "attempts": 3, "hedge_delay": 0.03},
 }
-CONNECT_RATE, TLS_CONNECT_RATE = 5000, 300  # What one generator can open per second with a third of its time.
+CONNECT_RATE, TLS_CONNECT_RATE = 5000, 500  # What one generator can open per second with a third of its time.
 OVERLOAD_START, OVERLOAD_END, RECOVERY_SECONDS = 3, 7, 2
 SLOW_PERIOD_SECONDS, SLOW_FACTOR = 0.01, 5
+FAILURE_SECONDS = 10.0  # The latency of a call that the Python client gave up.
 
 
 def get_shard(user_id):
@@ -63,7 +64,6 @@ def summarize_period(windows, start, end):
         "p99_ms": round(compute_quantile(latencies, 0.99) or float("inf"), 1) if latencies else None,
         "failed_share": round(1 - latencies.total() / outcomes.total(), 4),
         "attempts": round(sum(window["attempts"] for window in windows) / (end - start)),
-        "connects": round(sum(window["connects"] for window in windows) / (end - start)),
         "generator_lag_ms": max(window["lag_ms"] for window in windows),
     }
 
@@ -109,9 +109,9 @@ class Deployment:
 
     def measure_capacity(self, path, endpoints):
         """Return the goodput of closed-loop clients."""
-        with self.run_load(path, endpoints, [(3, 100_000 * len(endpoints))], connections=100, timeout=10) as windows:
+        with self.run_load(path, endpoints, [(1, 2000), (3, 100_000 * len(endpoints))], connections=100) as windows:
             pass
-        return summarize_period(windows, 1, 3)["goodput"]
+        return summarize_period(windows, 2, 4)["goodput"]
 
 
 @contextlib.contextmanager
@@ -127,11 +127,16 @@ def start_deployment(directory, replicas, is_tls=False):
 
 
 def measure_overload(deployment, is_routing, client_names, factors):
-    """Yield one row per run. A factor of 0 stands for half of the capacity, and a pause of all servers for 0.3 s."""
+    """Yield one row per run. A factor of 0 stands for half of the capacity, and a pause of all servers for 0.3 s.
+
+    `goodput` and `attempts` are multiples of the capacity, and `lag` is the generator's longest delay in ms. `before`
+    and `after` are the p99 at half of the capacity, the latter from 1 to 3 s after the overload, with its failed share.
+    """
     endpoints = [replicas[0] for replicas in deployment.endpoints]
     path = deployment.write_requests(get_shard if is_routing else lambda _: ANY_PORT, has_request_ids=True)
+    capacity = deployment.measure_capacity(path, endpoints)
+    yield f"is_routing={is_routing} is_tls={deployment.is_tls} capacity={capacity}"
     for name, factor in itertools.product(client_names, factors):
-        capacity = deployment.measure_capacity(path, endpoints)
         phases = [(1, capacity / 20), (OVERLOAD_START - 1, capacity / 2)]
         phases += [(OVERLOAD_END - OVERLOAD_START, (factor or 0.5) * capacity), (RECOVERY_SECONDS + 1, capacity / 2)]
         with deployment.run_load(path, endpoints, phases, **CLIENTS[name]) as windows:
@@ -143,11 +148,9 @@ def measure_overload(deployment, is_routing, client_names, factors):
         during = summarize_period(windows, OVERLOAD_START + (not factor), OVERLOAD_END)
         after = summarize_period(windows, OVERLOAD_END + RECOVERY_SECONDS - 1, OVERLOAD_END + RECOVERY_SECONDS + 1)
         yield (
-            f"{'routing' if is_routing else 'plain':7} {name:18} {factor or 'pause':>5} capacity={capacity} "
-            f"goodput={during['goodput'] / capacity:.2f} p99={during['p99_ms']} "
-            f"attempts={during['attempts'] / capacity:.1f} connects={during['connects']} "
-            f"lag={during['generator_lag_ms']} before/after: p99={before['p99_ms']}/{after['p99_ms']} "
-            f"failed={before['failed_share']}/{after['failed_share']}"
+            f"{name} x{factor:g}: goodput={during['goodput'] / capacity:.2f} p99={during['p99_ms']} "
+            f"attempts={during['attempts'] / capacity:.1f} lag={during['generator_lag_ms']:.0f} "
+            f"before={before['p99_ms']} after={after['p99_ms']},{after['failed_share']:.1%}"
         )
 
 
@@ -166,8 +169,11 @@ def run_python_client(endpoints, user_ids, rate, seconds):
 
     async def send_requests():
         async def send_request(scheduled_at):
-            await client.recommend(random.choice(user_ids))
-            results.append((scheduled_at, time.monotonic() - scheduled_at))
+            try:
+                await client.recommend(random.choice(user_ids))
+                results.append((scheduled_at, time.monotonic() - scheduled_at))
+            except UnavailableError:
+                results.append((scheduled_at, FAILURE_SECONDS))
 
         results, scheduled_at = [], time.monotonic()
         deadline = scheduled_at + seconds
