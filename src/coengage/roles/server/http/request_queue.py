@@ -100,7 +100,8 @@ class Batch:
     def list_requests(self) -> list[Request]:
         requests = []
         for values, user_id in zip(self.records.tolist(), self.list_user_ids(), strict=True):
-            fields = dict(zip(QUEUED_REQUEST.names or (), values, strict=True), user_id=user_id)
+            fields = dict(zip(QUEUED_REQUEST.names or (), values, strict=True))
+            fields["user_id"] = user_id
             fields |= {name: _unpack_ids(ctypes.string_at(*fields[name])) for name in LIST_NAMES}
             requests.append(Request(*(fields[name] for name in Request._fields)))
         return requests
