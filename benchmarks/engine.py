@@ -79,9 +79,9 @@ def serve_requests(local_engine, records, shards, batch_size):
         engine.set_local_envelope(envelope)
     start_time = time.thread_time()
     for (engine, batch), array in zip(batches, arrays, strict=True):
-        if engine.needs_rounds or respond(engine.local_steps, array, batch.itemsize) == NOT_LOCAL:
+        if respond(engine.local_steps, array, batch.itemsize) == NOT_LOCAL:
             for group in engine.group_requests(batch):
-                local_engine.run(engine.respond(group, lambda: envelope))
+                engine.respond(group, envelope)
     return time.thread_time() - start_time
 
 

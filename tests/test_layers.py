@@ -20,7 +20,7 @@ ALLOWED_IMPORTS = {
     "retrieval": BASE | {"events", "index", "live", "model"},
     "live": BASE
     | {"events", "index"}
-    | {f"retrieval.{module}" for module in ("attributes", "graph", "messages", "profiles", "shard")},
+    | {f"retrieval.{module}" for module in ("attributes", "graph", "graph_reads", "profiles", "shard")},
     "migrations": NETWORK | {"events", "index", "log.format", "roles.storage.etcd_wal"},
     "transport": BASE,
     "etcd": NETWORK | {"migrations"},
@@ -61,7 +61,7 @@ ALLOWED_SIBLINGS = {
         "versions": {"feed", "processes.process_pool", "runtime"},
         "reads": {"http", "runtime", "shards", "versions"},
         "app": {"http", "reads", "runtime", "shards"},
-        "batching": {"http", "reads", "runtime", "versions"},
+        "batching": {"http", "reads", "runtime", "shards.call", "versions"},
         "routing": {"app", "batching", "http", "processes.main_requests", "reads", "runtime"},
         "processes": {"app", "batching", "http", "reads", "routing", "runtime", "shards", "versions"},
     },

@@ -70,8 +70,8 @@ warmup.KERNEL_GROUPS = (), (), warmup.KERNEL_GROUPS[2]
 with warmup.compile_in_background():
     pass
 with mock.patch("subprocess.Popen", None), warmup.compile_in_background():
-    warmup._compile_group([warmup.plan_id_reads])
-assert warmup.plan_id_reads.stats.cache_hits
+    warmup._compile_group([warmup.read_results])
+assert warmup.read_results.stats.cache_hits
 """
     subprocess.run([sys.executable, "-c", script], env=os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}, check=True)
 

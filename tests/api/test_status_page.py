@@ -148,6 +148,21 @@ def test_lookup_names_its_user(client, built_page):
     assert "nobody" in summary.text_content()
 
 
+def test_lookup_says_that_hidden_items_count(client, built_page):
+    client.send_events([{"user_id": "one-item-user", "item_id": "sku-1-1"}])
+    client.hide_items(["sku-1-1"])
+    wait_until(lambda: client.explain("one-item-user")["hidden_seed_count"] == 1, "the hide")
+    summary = built_page.get_by_role("status")
+
+    def has_text():
+        look_up_user(built_page, "one-item-user")
+        expect(summary).to_contain_text("candidates")
+        return "Based on hidden items" in summary.text_content()
+
+    wait_until(has_text, "the hide on every server")
+    client.unhide_items(["sku-1-1"])
+
+
 def test_narrow_page_fits_and_keeps_the_selection(built_page):
     page = built_page
     page.set_viewport_size({"width": 390, "height": 800})

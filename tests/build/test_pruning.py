@@ -48,7 +48,7 @@ class Version:
         validate_shard(self.manifest, 0, directory)
         self.engine = LocalEngine(self.manifest, directory)
         indexes = np.arange(self.manifest.item_count, dtype=np.uint32)
-        self.lists = self.engine.run(self.engine.engines[0].shard.read_lists(ITEM_LISTS, indexes))
+        self.lists = self.engine.engines[0].shard.read_lists(ITEM_LISTS, indexes)
         self.list_files = [file for file in self.manifest.common_files if "/item-lists/" in file.name]
         self.list_size = sum(file.size for file in self.list_files)
         self.common_size = compute_image_offsets(self.manifest.common_files)[-1]

@@ -14,7 +14,7 @@ from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Reques
 from coengage.retrieval.sources import trending
 from coengage.retrieval.sources.table import SOURCES
 from tests.support.live_events import NOW_MS
-from tests.support.serving_files import Graph, create_catalog_graph, find_item_indexes, write_graph
+from tests.support.serving_files import Graph, create_catalog_graph, find_item_indexes, recommend_on_shard, write_graph
 
 
 def name_items(numbers, prefix="item"):
@@ -263,7 +263,7 @@ def test_rank_returns_the_indexes_of_the_responses(tmp_path):
 def test_http_response_has_the_body_length(deploy):
     engine = deploy().engine
     envelope = Envelope(2**62, stale=True, pool_degraded=True, http_head=b"HTTP/1.1 200 OK\r\ncontent-length: ")
-    responses = engine.run(engine.engines[0].recommend([b"reader", Request(count=1)], lambda: envelope))
+    responses = recommend_on_shard(engine.engines, 0, [b"reader", Request(count=1)], envelope)
     assert responses.degraded_count == 2
     for response in responses.bodies:
         head, body = response.split(b"\r\n\r\n")

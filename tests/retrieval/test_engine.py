@@ -1,4 +1,4 @@
-"""The engine as a server uses it: interleaved batches, messages from peers, and live state shared by processes."""
+"""The engine as a server uses it: messages from peers, and live state shared by processes."""
 
 import contextlib
 import json
@@ -11,32 +11,22 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from coengage.core.errors import UnavailableError
-from coengage.retrieval import warmup
+from coengage.retrieval import replies, warmup
 from coengage.retrieval.engine import Engine
+from coengage.retrieval.explanation import request_explanation
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.messages import READ_IDS, READ_LISTS
-from coengage.retrieval.neighbors import find_similar_users
+from coengage.retrieval.messages import EXPLAIN_REQUEST, RANK_REQUESTS, READ_USER_IDS
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Envelope, Request
 from coengage.retrieval.shard import Shard
+from coengage.retrieval.similar_users import SimilarUsersRead
 from tests.support.live_events import NOW_MS, create_events
-from tests.support.serving_files import Graph, create_catalog_graph, generate_graph, write_graph
+from tests.support.serving_files import Graph, create_catalog_graph, generate_graph, recommend_on_shard, write_graph
 
 USER_IDS = [f"user-{number}".encode() for number in range(40)]
 
 
-def get_envelope():
-    return Envelope(0)
-
-
-def finish_exchange(exchange):
-    with pytest.raises(StopIteration) as stop:
-        next(exchange)
-    return stop.value.value
-
-
 def answer_message(sharded, shard, message):
-    return sharded.run(sharded.engines[shard].answer(message))
+    return replies.answer_message(sharded.engines[shard], message)
 
 
 @pytest.fixture(scope="module")
@@ -47,62 +37,54 @@ def sharded(tmp_path_factory):
     return engine
 
 
-def test_interleaved_and_abandoned_batches_are_independent(sharded):
-    generator, front, bodies = random.Random(1), sharded.engines[2], {}
-    pending = [(user, front.recommend([user], get_envelope), None) for user in USER_IDS * 2]
-    while pending:
-        user_id, exchange, replies = pending.pop(generator.randrange(len(pending)))
-        try:
-            messages = exchange.send(replies)
-        except StopIteration as stop:
-            bodies[user_id] = stop.value.bodies[0]
-            continue
-        replies = {shard: bytearray(b"x" + answer_message(sharded, shard, messages[shard])) for shard in messages}
-        if generator.random() < 0.9:
-            pending.append((user_id, exchange, {shard: memoryview(reply)[1:] for shard, reply in replies.items()}))
-    assert len(bodies) > 30
+def test_replies_may_arrive_in_any_order_between_other_batches(sharded):
+    front, bodies = sharded.engines[2], {}
+    groups = [(user_id, *front.group_valid_requests([user_id])) for user_id in USER_IDS]
+    unaligned_replies = [
+        memoryview(b"x" + answer_message(sharded, group.shard, group.message))[1:] for _, group in groups
+    ]
+    for (user_id, group), reply in random.Random(1).sample(list(zip(groups, unaligned_replies, strict=True)), 40):
+        (bodies[user_id],) = front.collect_responses([group], {0: reply}, Envelope(0)).bodies
     assert list(bodies.values()) == sharded.recommend(list(bodies), NOW_MS)
 
 
 def test_largest_batch(sharded):
     request = Request(b"x" * 256, count=1000)
-    responses = sharded.run(sharded.engines[1].recommend([request] * MAX_BATCH_SIZE, get_envelope))
+    responses = recommend_on_shard(sharded.engines, 1, [request] * MAX_BATCH_SIZE)
     assert responses.bodies == sharded.recommend([request], NOW_MS) * MAX_BATCH_SIZE
 
 
 def test_missing_reply_never_gives_a_partial_list(sharded):
-    exchange = sharded.engines[0].recommend(USER_IDS, get_envelope)
-    reply = answer_message(sharded, 1, next(exchange)[1])
-    with pytest.raises(UnavailableError, match="expected replies from shards"):
-        exchange.send({1: reply})
+    front = sharded.engines[0]
+    with pytest.raises(KeyError):
+        front.collect_responses(front.group_valid_requests(USER_IDS), {}, Envelope(0))
 
 
-def test_replicated_graph_needs_only_the_users_shard_and_a_small_reply(tmp_path):
+def test_forwarded_request_needs_only_the_users_shard_and_a_small_reply(tmp_path):
     items = [f"item-{number}" for number in range(11_000)]
     graph = Graph(items, {"reader": [(item_id, 1, 0) for item_id in items[:10_000]]}, popular=dict.fromkeys(items, 1))
-    engine, reply_sizes = LocalEngine(write_graph(graph, tmp_path, 4), tmp_path), []
+    engine = LocalEngine(write_graph(graph, tmp_path, 4), tmp_path)
     for front in engine.engines:
-        for shard, message in next(front.recommend([b"reader"], get_envelope), {}).items():
-            reply_sizes.append(len(finish_exchange(engine.engines[shard].answer(message))))
-    assert len(reply_sizes) == 3 and max(reply_sizes) < 1700
+        (group,) = front.group_valid_requests([b"reader"])
+        assert len(answer_message(engine, group.shard, group.message)) < 1700
 
 
 @pytest.fixture(scope="module")
 def messages(sharded):
     """Return a message of each kind that shard 1 receives."""
-    engine, messages = sharded.engines[1], {}
-    engine.answer = lambda message: Engine.answer(engine, messages.setdefault(message, message))
-    sharded.recommend([Request(user_id, exclude_items=USER_IDS) for user_id in USER_IDS], NOW_MS)
-    for user_id in USER_IDS:
-        sharded.run(find_similar_users(sharded.engines[0].shard, user_id, 20))
-    del engine.answer
-    return {message[0]: message for message in messages}
+    front, requests = sharded.engines[0], [Request(user_id, exclude_items=USER_IDS) for user_id in USER_IDS]
+    sent = [{group.shard: group.message for group in front.group_valid_requests(requests)}]
+    for request in requests:
+        read = SimilarUsersRead(front.shard, request.user_id, 20)
+        sent += [request_explanation(front, request), first_messages := read.request_indexes()]
+        sent.append(read.request_ids(sharded._answer_messages(first_messages)))
+    return {by_shard[1][0]: by_shard[1] for by_shard in sent if 1 in by_shard}
 
 
 def test_truncated_or_misrouted_message_is_refused(sharded, messages):
     assert len(messages) == 4
-    truncated = [(1, message[:-81]) for message in messages.values()]
-    for shard, message in [(1, b""), *truncated, (2, messages[READ_IDS]), (2, messages[READ_LISTS])]:
+    truncated = [(1, messages[kind][:-81]) for kind in (RANK_REQUESTS, EXPLAIN_REQUEST, READ_USER_IDS)]
+    for shard, message in [(1, b""), *truncated, (2, messages[READ_USER_IDS]), (2, messages[EXPLAIN_REQUEST])]:
         with pytest.raises(ValueError):
             answer_message(sharded, shard, message)
 
@@ -149,9 +131,7 @@ def test_reader_sees_intact_state_while_another_process_writes(tmp_path):
     process.start()
     steps = set()
     while process.is_alive():
-        items = json.loads(finish_exchange(engine.recommend([Request(b"reader", 1000)], get_envelope)).bodies[0])[
-            "items"
-        ]
+        items = json.loads(recommend_on_shard([engine], 0, [Request(b"reader", 1000)]).bodies[0])["items"]
         assert len(set(items)) == 1000 and "item-1" in items and not (steps and "item-0" in items)
         steps |= {re.fullmatch(r"new-(\d+)-\d{50}-end", item_id)[1] for item_id in set(items) - known_items}
     assert process.exitcode == 0 and len(steps) > 10

@@ -68,7 +68,7 @@ def test_filter_never_sees_parts_of_two_states_of_an_item(tmp_path):
     writer, is_done = LiveWriter(engine.engines[0].shard, {}), threading.Event()
     engine.apply_attributes(create_attributes({"item-499": {"a": [0], "b": [1]}}))
     states = [{f"item-{number}": {"a": [value], "b": [value]} for number in range(2)} for value in (0, 1)]
-    write = engine.run(writer.prepare_attributes(pa.concat_tables(list(map(create_attributes, states)) * 10_000)))
+    write = writer.prepare_attributes(pa.concat_tables(list(map(create_attributes, states)) * 10_000))
 
     def write_repeatedly():
         while not is_done.is_set():

@@ -121,5 +121,5 @@ def test_large_degrees_are_exact(tmp_path):
     }
     engine = LocalEngine(write_graph(Graph(list(degrees), histories), tmp_path), tmp_path)
     shard = engine.engines[0].shard
-    indexes = engine.run(shard.find_nodes(ITEM_IDS, encode_ids(degrees)))["index"]
-    assert engine.run(shard.read_degrees(np.array(indexes))).tolist() == list(degrees.values())
+    indexes = shard.find_nodes(ITEM_IDS, encode_ids(degrees))["index"]
+    assert shard.read_degrees(np.array(indexes)).tolist() == list(degrees.values())

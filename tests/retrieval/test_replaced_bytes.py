@@ -35,7 +35,7 @@ def test_replay_frees_the_replaced_bytes_and_keeps_the_last_values(tmp_path, see
         served.apply_attributes(table)
     writer = LiveWriter(replayed.engines[0].shard, {})
     for table in reversed(tables):
-        replayed.run(writer.prepare_attributes(table, is_older=True))()
+        writer.prepare_attributes(table, is_older=True)()
 
     before, after = (engine.engines[0].shard.live.attributes for engine in (served, replayed))
     tolerance = 0.05 if max_length > 1 else 0  # A set's size depends on the order in which its values were numbered.

@@ -49,7 +49,7 @@ def test_item_that_matches_before_and_after_an_upsert_is_never_missing(tmp_path)
         create_attributes({item: {"a": [value], "b": [0], "c": [value]} for item in list_ids("item", 2)})
         for value in (0, 1)
     ]
-    write = engine.run(writer.prepare_attributes(pa.concat_tables(states * 10_000)))
+    write = writer.prepare_attributes(pa.concat_tables(states * 10_000))
     write()
 
     def write_repeatedly():

@@ -9,7 +9,6 @@ import pytest
 
 from coengage.events.schema import MAX_BODY_BYTES, MAX_ID_BYTES
 from coengage.live.writer import LiveWriter
-from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import MAX_EXCLUDE_ITEMS, Request
 from coengage.roles.server.http.request_queue import create_batch
 from coengage.roles.server.http.responses import decode_status
@@ -33,7 +32,7 @@ def servers(tmp_path_factory):
         current._pool.load_version = load_version = AsyncMock(wraps=current._pool.load_version)
         current.load_version(1, manifest, directory)
         shard = LoadedVersion(*load_version.call_args.args, current.config.serving).local_shard
-        LocalEngine(manifest, directory).run(LiveWriter(shard, {}).prepare_attributes(attributes))()
+        LiveWriter(shard, {}).prepare_attributes(attributes)()
         addresses = (current.config.node.address,)
         for server in forwarding, current:
             server.set_routes({1: [ShardRoute(addresses, addresses)]})

@@ -3,7 +3,6 @@
 from unittest.mock import AsyncMock
 
 from coengage.live.writer import LiveWriter
-from coengage.retrieval.local_engine import LocalEngine
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 from coengage.roles.server.versions.routes import ShardRoute
 from tests.support.attribute_reference import create_attributes
@@ -15,7 +14,7 @@ from tests.support.waiting import wait_until
 
 def test_misspelled_attribute_does_not_degrade_the_rest_of_its_batch(tmp_path):
     manifest = write_graph(generate_graph(seed=1), tmp_path)
-    engine, attributes = LocalEngine(manifest, tmp_path), create_attributes({"item-1": {"in_stock": ["no"]}})
+    attributes = create_attributes({"item-1": {"in_stock": ["no"]}})
     targets = [f"/v1/recommendations?user_id=user-1&exclude_filter={name}:no" for name in ("in_stock", "In-Stock")] * 4
     with start_server(tmp_path / "lagging") as lagging, start_server(tmp_path / "current") as current:
         addresses = lagging.config.node.address, current.config.node.address
@@ -24,7 +23,7 @@ def test_misspelled_attribute_does_not_degrade_the_rest_of_its_batch(tmp_path):
             server.set_routes({1: [ShardRoute(addresses, addresses)]})
             server.load_version(1, manifest, tmp_path)
             shard = LoadedVersion(*load_version.call_args.args, server.config.serving).local_shard
-            engine.run(LiveWriter(shard, {}).prepare_attributes(attributes))()
+            LiveWriter(shard, {}).prepare_attributes(attributes)()
         lagging.set_state(pool_lag=1.1)
         current.set_state()
 

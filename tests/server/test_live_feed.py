@@ -13,19 +13,18 @@ from aiohttp.test_utils import TestServer as HttpServer
 
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
-from coengage.core.errors import UnavailableError
 from coengage.core.rows import Rows
 from coengage.core.slots import compute_slot
 from coengage.live import activity_log
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Envelope, Request
+from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from coengage.roles.server.feed import live_feed
 from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, ActivityService
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events
-from tests.support.serving_files import create_catalog_graph, write_graph
+from tests.support.serving_files import create_catalog_graph, recommend_on_shard, write_graph
 from tests.support.waiting import wait_until_async
 
 GRAPH = create_catalog_graph()
@@ -39,7 +38,7 @@ class Server:
     """A feed, and its view of the other servers. Every third read of the other shard's item IDs fails."""
 
     def __init__(self, cluster, shard, directory, now_ms=NOW_MS):
-        self.cluster, self.read_versions, self.now_ms, service = cluster, [], now_ms, ActivityService()
+        self.cluster, self.now_ms, service = cluster, now_ms, ActivityService()
         directory.mkdir()
         (directory / "live").touch()
         (directory / "freshness").write_bytes(bytes(FRESHNESS_BYTES))
@@ -68,14 +67,6 @@ class Server:
         application.router.add_get(ACTIVITIES_PATH, service.handle_subscription)
         self.http = HttpServer(application)
 
-    async def read_shards(self, version, messages):
-        self.read_versions.append(version)
-        if len(self.read_versions) % 3 == 1:
-            raise UnavailableError("injected failure")
-        return {
-            shard: self.cluster.engine.engines[shard].shard.answer_read(data) for shard, data in messages.items()
-        }, False
-
     def set_free_bytes(self, size):
         self.feed.budget._limit += size - self.feed.budget.get_free_bytes()
 
@@ -96,8 +87,10 @@ class Server:
         await wait_until_async(poll_log, "current streams")
 
     def recommend(self, user_id="", **options):
-        exchange = self.loaded.engine.recommend([Request(user_id.encode(), **options)], lambda: Envelope(0))
-        return json.loads(self.cluster.engine.run(exchange).bodies[0])
+        engines = [*self.cluster.engine.engines]
+        engines[self.loaded.shard] = self.loaded.engine
+        responses = recommend_on_shard(engines, self.loaded.shard, [Request(user_id.encode(), **options)])
+        return json.loads(responses.bodies[0])
 
     def get_trending_scores(self):
         response = self.recommend(sources=FALLBACK, count=2)
@@ -123,7 +116,6 @@ class Cluster:
 @pytest.fixture
 async def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(live_feed, "_MAX_INLINE_EVENTS", len(USERS))
-    monkeypatch.setattr(live_feed, "_RETRY_DELAY", 0.01)
     monkeypatch.setattr(activity_log, "MAX_FRAME_LENGTH", 50)
     monkeypatch.setattr(activity_log, "MAX_FRAME_BLOCK_COUNT", 3)
     async with aiohttp.ClientSession() as session, contextlib.AsyncExitStack() as stack:

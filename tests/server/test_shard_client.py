@@ -14,9 +14,9 @@ from coengage.config import Config
 from coengage.core import replica_choice
 from coengage.core.errors import OverloadError, UnavailableError
 from coengage.core.retry_budget import RESERVED_RETRY_COUNT, RetryBudget
-from coengage.index.formats import ITEM_IDS
 from coengage.retrieval.engine import Engine
-from coengage.retrieval.messages import RANK_REQUESTS, READ_IDS, encode_message
+from coengage.retrieval.messages import RANK_REQUESTS, READ_USER_IDS, encode_message
+from coengage.retrieval.replies import answer_message
 from coengage.retrieval.shard import Shard
 from coengage.roles.server.runtime.admission import MIN_CAPACITY
 from coengage.roles.server.shards import call as shard_call
@@ -34,7 +34,7 @@ from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until_async
 
 VERSION = 7
-LIVE_READ, GRAPH_READ = (struct.pack("<HHI", kind, 0, 1) for kind in (RANK_REQUESTS, READ_IDS))  # Message headers.
+LIVE_READ = struct.pack("<II", RANK_REQUESTS, 1)  # A message header.
 FRAME = struct.Struct("<IQqHH")
 
 
@@ -45,7 +45,7 @@ class Replica:
         self.name, self.error, self.read_count, self.services = name, error, 0, []
         self.loaded = SimpleNamespace(
             shard=shard,
-            engine=self,
+            answer_message=self.answer,
             is_replayed=lambda: is_replayed,
             is_lagging=lambda: is_lagging,
             is_pool_degraded=lambda: is_lagging,
@@ -54,14 +54,12 @@ class Replica:
 
     def answer(self, message):
         self.read_count += 1
-        if self.error is UnavailableError:
-            yield {1: b""}
         if self.error:
             raise self.error
         return self.name + message[len(LIVE_READ) :]
 
     def create_service(self):
-        self.services.append(ShardService(self.versions, ShardClient(Config(), Mock()), self.queue))
+        self.services.append(ShardService(self.versions, self.queue))
         return self.services[-1]
 
     async def start(self, port=0, config=None):
@@ -124,9 +122,8 @@ async def test_a_replica_without_the_requested_state_is_never_used(options):
             assert await read_shards() == ({0: b"b?"}, False)
 
 
-@pytest.mark.parametrize("error", [ValueError, UnavailableError])
-async def test_a_failed_answer_is_repeated_on_another_replica(error):
-    failing = Replica(b"a", 0, error=error)
+async def test_a_failed_answer_is_repeated_on_another_replica():
+    failing = Replica(b"a", 0, error=ValueError)
     async with connect_client([failing, Replica(b"b", 0)]) as read_shards:
         while failing.read_count < 2:
             assert await read_shards() == ({0: b"b?"}, False)
@@ -134,10 +131,10 @@ async def test_a_failed_answer_is_repeated_on_another_replica(error):
 
 async def test_a_real_engine_answers_over_a_socket_as_it_does_in_its_process(tmp_path):
     engine = Engine(Shard(write_graph(generate_graph(1), tmp_path, 1), 0, tmp_path))
-    message = encode_message(READ_IDS, ITEM_IDS, 3, np.arange(3, dtype=np.uint32).tobytes())
-    expected, replica = engine.shard.answer_read(message), Replica(b"a", 0)
+    message = encode_message(READ_USER_IDS, np.arange(3, dtype=np.uint32).tobytes())
+    expected, replica = answer_message(engine, message), Replica(b"a", 0)
     async with connect_client([replica]) as read_shards:
-        replica.loaded.engine = engine
+        replica.loaded.answer_message = lambda message: answer_message(engine, message)
         assert await read_shards(b"", message) == ({0: expected}, False)
 
 
@@ -151,7 +148,7 @@ async def test_a_removed_version_is_refused():
 
 
 @pytest.mark.parametrize("security", ["none", "challenge", "tls"])
-def test_concurrent_rounds_of_any_size_get_their_own_replies(security, tmp_path, monkeypatch):
+def test_concurrent_messages_of_any_size_get_their_own_replies(security, tmp_path, monkeypatch):
     monkeypatch.setattr(
         "coengage.roles.server.shards.hedge_delay._INITIAL_HEDGE_DELAY", 1000.0
     )  # No timer delivers them.
@@ -202,11 +199,6 @@ def test_the_hedge_delay_converges_to_the_95th_percentile(max_latency):
     assert delay.seconds == pytest.approx(0.95 * max_latency, rel=0.1)
 
 
-async def test_graph_reads_need_no_replayed_log():
-    async with connect_client([Replica(b"a", 0, is_replayed=False)]) as read_shards:
-        assert await read_shards(GRAPH_READ) == ({0: b"a?"}, False)
-
-
 @pytest.mark.parametrize("inject_fault", [Replica.stop, Replica.pause])
 async def test_reads_continue_when_a_replica_fails(inject_fault):
     failing = Replica(b"a", 0)
@@ -240,7 +232,7 @@ async def test_a_restarted_replica_is_used_again():
 
 
 @pytest.mark.parametrize("inject_fault", [Replica.stop, Replica.pause])
-async def test_a_shard_without_a_live_replica_fails_the_round(inject_fault, monkeypatch):
+async def test_a_shard_without_a_live_replica_fails_the_read(inject_fault, monkeypatch):
     failing = Replica(b"b", 1)
     async with connect_client([Replica(b"a", 0)], [failing]) as read_shards:
         await read_shards()
@@ -267,7 +259,7 @@ async def test_a_replica_with_a_degraded_pool_is_used_only_if_the_others_fail(mo
 async def test_a_queue_of_messages_sheds_the_oldest_and_skips_those_of_closed_connections(monkeypatch):
     monkeypatch.setattr("coengage.roles.server.runtime.admission.BURST_SECONDS", 0)
     monkeypatch.setattr("coengage.roles.server.shards.service._TURN_SECONDS", 3600)
-    queue, services = MessageQueue(max_wait=0), [ShardService({}, Mock(), None) for _ in range(5)]
+    queue, services = MessageQueue(max_wait=0), [ShardService({}, None) for _ in range(5)]
     for index, service in enumerate(services):
         service._queue, service.send_frame, service.answer_message = queue, Mock(), Mock()
         service.transport = Mock(is_closing=Mock(return_value=index == 3))

@@ -17,6 +17,7 @@ from coengage.core.slots import get_shard_slots
 from coengage.graph.aggregation import Histories
 from coengage.index import encoders
 from coengage.index.formats import CODE_COUNT, FORMAT_VERSION, ITEM_IDS, NO_INDEX
+from coengage.retrieval.requests import Envelope
 
 
 @dataclass
@@ -89,7 +90,7 @@ def encode_ids(ids):
 
 
 def find_item_indexes(local_engine, item_ids):
-    return local_engine.run(local_engine.engines[0].shard.find_nodes(ITEM_IDS, encode_ids(item_ids)))["index"].tolist()
+    return local_engine.engines[0].shard.find_nodes(ITEM_IDS, encode_ids(item_ids))["index"].tolist()
 
 
 def _order_ids(ids):
@@ -207,3 +208,14 @@ def write_graph(
         export_files=[],
         **defaults | manifest_fields,
     )
+
+
+def recommend_on_shard(engines, shard, requests, envelope=None):
+    """Return the Responses of `engines[shard]`, for which the other engines rank their users."""
+    groups = engines[shard].group_valid_requests(requests)
+    replies = {
+        index: engines[group.shard].rank_for_peer(group.message)
+        for index, group in enumerate(groups)
+        if group.shard != shard
+    }
+    return engines[shard].collect_responses(groups, replies, envelope or Envelope(0))

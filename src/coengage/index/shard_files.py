@@ -64,13 +64,6 @@ class ShardFiles:
             ItemCounts(*(part.arrays[name] for name in ItemCounts._fields)) for part in self._parts[ITEM_COUNTS_NAME]
         ]
 
-    def is_replicated(self, table: int) -> bool:
-        """Return whether this shard holds all rows of `table`."""
-        boundaries = self.get_boundaries(table)
-        return (
-            sum(part.end_index - part.first_index for part in self.get_parts(table)) == boundaries[-1] - boundaries[0]
-        )
-
     def get_boundaries(self, table: int) -> list[int]:
         """Return each shard's first index in `table`, then the row count."""
         if table == CLUSTER_LISTS:

@@ -1,7 +1,5 @@
 """Kernel access to the tables of the serving files: from an index to its row, and from an ID to its index."""
 
-import itertools
-
 import numpy as np
 
 from coengage.core.slots import SLOT_BITS, SLOT_COUNT
@@ -14,7 +12,6 @@ from coengage.jit.arrays import prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline, is_likely
 from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt16, UInt32
 
-LOCAL = -1
 LOOKUP_BLOCK_LENGTH = 64  # IDs whose cache misses overlap.
 _NO_PART = -1
 _ROUTE_BITS = 11
@@ -23,11 +20,8 @@ _ELEMENTS |= {"blocks": UInt16, "words": UInt32, "large_degree_rows": UInt32, "l
 
 
 class Part(Struct):
-    """A part that another shard holds has only its index range and `shard`."""
-
     end_index: int
     first_index: int
-    shard: int
     cell_size: int
     cell_format: CellFormat
     cells: Bytes
@@ -45,13 +39,14 @@ class Part(Struct):
 
 
 class Table(Struct):
+    """The parts that this server holds: all rows of an item table, and its shard's rows of a user table."""
+
     parts: Array[Part]
     routes: Array[Int32]  # Element `index >> route_shift` is the first part that may hold `index`.
     route_shift: int
     slot_parts: Array[Int32]  # The local part with each slot's IDs, or _NO_PART.
     row_count: int
     coding: ListCoding  # Of a table of lists.
-    is_replicated: bool
 
 
 class Lookup(Struct):
@@ -63,16 +58,9 @@ class Lookup(Struct):
     bucket: int
 
 
-def create_table(files: ShardFiles, table: int, own_shard: int) -> Table:
+def create_table(files: ShardFiles, table: int) -> Table:
     boundaries, slot_parts = files.get_boundaries(table), np.full(SLOT_COUNT, _NO_PART, np.int32)
     parts = [_describe_part(part) for part in files.get_parts(table)]
-    if not files.is_replicated(table):
-        parts += [
-            Part(first_index=first_index, end_index=end_index, shard=shard)
-            for shard, (first_index, end_index) in enumerate(itertools.pairwise(boundaries))
-            if shard != own_shard and first_index < end_index
-        ]
-    parts.sort(key=lambda part: part.first_index)
     for number, part in enumerate(parts):
         if part.cell_size:
             slot_parts[part.first_slot :][: (len(part.directory) - 1) // part.buckets_per_slot] = number
@@ -85,14 +73,13 @@ def create_table(files: ShardFiles, table: int, own_shard: int) -> Table:
         slot_parts=Array(Int32, slot_parts),
         row_count=boundaries[-1],
         coding=create_coding(files.get_index_count(table)),
-        is_replicated=files.is_replicated(table),
     )
 
 
 def _describe_part(file_part: FilePart) -> Part:
     arrays = file_part.arrays
     fields = {name: Array[int](element, arrays[name]) for name, element in _ELEMENTS.items() if name in arrays}
-    part = Part(first_index=file_part.first_index, end_index=file_part.end_index, shard=LOCAL, **fields)
+    part = Part(first_index=file_part.first_index, end_index=file_part.end_index, **fields)
     if "cells" in arrays:
         part.cell_format, (part.first_slot, slot_count) = get_cell_format(arrays), arrays["slots"].tolist()
         part.cell_size = part.cell_format.cell_size

@@ -74,7 +74,7 @@ def _check_common(files: ShardFiles, manifest: Manifest) -> None:
 
 def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) -> None:
     name, parts, boundaries = TABLE_NAMES[table], files.get_parts(table), files.get_boundaries(table)
-    is_replicated = table in (ITEM_IDS, ITEM_LISTS, CLUSTER_LISTS) or files.is_replicated(table)
+    is_replicated = table in (ITEM_IDS, ITEM_LISTS, CLUSTER_LISTS)
     first_index, end_index = (0, boundaries[-1]) if is_replicated else boundaries[shard : shard + 2]
     _require(
         [part.first_index for part in parts] + [end_index] == [first_index] + [part.end_index for part in parts],

@@ -49,7 +49,7 @@ from coengage.live.user_events import (
     reserve_event,
 )
 from coengage.retrieval.graph import Graph
-from coengage.retrieval.messages import Node
+from coengage.retrieval.graph_reads import Node
 from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
 
 # A user's activity counts events and halves every period. Beyond BUSY_ACTIVITY, the user's weight in the pool and in

@@ -48,7 +48,7 @@ from coengage.live.user_updates import (
     apply_user_events,
 )
 from coengage.retrieval.attributes.updates import prepare_attribute_rows
-from coengage.retrieval.messages import Exchange, Node
+from coengage.retrieval.graph_reads import Node
 from coengage.retrieval.profiles import Profile
 from coengage.retrieval.shard import Shard
 
@@ -77,7 +77,7 @@ def set_items_hidden(live: LiveState, nodes: Array[Node], item_ids: Bytes, is_hi
 
 
 class LiveWriter:
-    """The only writer of a live state. Its writes must not overlap. A call that fails in a round can be repeated."""
+    """The only writer of a live state. Its writes must not overlap."""
 
     def __init__(self, shard: Shard, event_weights: Mapping[str, float]) -> None:
         """Events have the version's weights. `event_weights` adds the types that the version lacks."""
@@ -114,12 +114,12 @@ class LiveWriter:
             self._live.clock.epoch = max(now_ms // 1000, 1)
             self._load_item_counts()
 
-    def prepare_events(self, events: pa.Table, now_ms: int, not_before_ms: int = 0) -> Exchange[Callable[[], None]]:
+    def prepare_events(self, events: pa.Table, now_ms: int, not_before_ms: int = 0) -> Callable[[], None]:
         """Return the write of `events`: live events of this shard's users in LOGGED_EVENT_SCHEMA, ordered by offset.
 
         Acknowledgement times are clamped to [`not_before_ms`, `now_ms`], against wrong clocks.
         """
-        columns, offsets = (yield from self._encode_events(events, now_ms, not_before_ms)), events["offset"].to_numpy()
+        columns, offsets = self._encode_events(events, now_ms, not_before_ms), events["offset"].to_numpy()
 
         def write_events() -> None:
             self._reserve_activities(len(offsets))
@@ -128,9 +128,9 @@ class LiveWriter:
 
         return write_events
 
-    def prepare_replay(self, events: pa.Table) -> Exchange[Callable[[int], None]]:
+    def prepare_replay(self, events: pa.Table) -> Callable[[int], None]:
         """Return a function that applies `events` and their activities up to a row. The version has one shard."""
-        columns = yield from self._encode_events(events, MAX_TIMESTAMP, 0)
+        columns = self._encode_events(events, MAX_TIMESTAMP, 0)
         self._reserve_activities(len(events))
         _, keys, activities = self._create_block(events["offset"].to_numpy())
 
@@ -143,13 +143,13 @@ class LiveWriter:
 
         return apply_events
 
-    def prepare_hides(self, hides: pa.Table) -> Exchange[Callable[[], None]]:
+    def prepare_hides(self, hides: pa.Table) -> Callable[[], None]:
         """Return the write of `hides`, which are in HIDE_SCHEMA."""
         item_ids, is_hidden = Rows.from_arrow(hides["item_id"]), Array[bool](bool, hides["is_hidden"].to_numpy())
-        nodes = Array[Node](Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids)))
+        nodes = Array[Node](Node, self._shard.find_nodes(ITEM_IDS, item_ids))
         return lambda: set_items_hidden(self._live, nodes, Array(UInt8, encode_ids(item_ids)), is_hidden)
 
-    def prepare_attributes(self, attributes: pa.Table, is_older: bool = False) -> Exchange[Callable[[], None]]:
+    def prepare_attributes(self, attributes: pa.Table, is_older: bool = False) -> Callable[[], None]:
         """Return the write of `attributes`, which are in ATTRIBUTE_SCHEMA.
 
         With `is_older`, they precede the rows of all earlier writes in the log. Those must have had `is_older` too.
@@ -172,13 +172,13 @@ class LiveWriter:
             user_ids, offsets = user_ids[size:], offsets[user_count:]
             capacity = _MIN_REMOVAL_CAPACITY if user_count else 2 * capacity
 
-    def resolve_removals(self) -> Exchange[None]:
+    def resolve_removals(self) -> None:
         """Give the removals of the version's engagements their items' numbers of users."""
         for block in self._pending_blocks:
             activities = block.activities.view(get_dtype(Activity))
             rows = np.flatnonzero((activities["flags"] & IN_VERSION != 0) & (activities["cluster"] == 0))
             if len(rows):
-                activities["cluster"][rows], is_exact = yield from self._shard.count_item_users(block.keys[rows, 0])
+                activities["cluster"][rows], is_exact = self._shard.count_item_users(block.keys[rows, 0])
                 activities["flags"][rows] |= 0 if is_exact else TRUNCATED
 
     def complete_offset(self, offset: int) -> None:
@@ -265,7 +265,7 @@ class LiveWriter:
         type_indexes, type_names = types.indices.to_numpy(), types.dictionary.to_pylist()
         return Array(float, compute_value_factors(encode_values(events), type_indexes, type_names, medians))
 
-    def _encode_events(self, events: pa.Table, now_ms: int, not_before_ms: int) -> Exchange[EventColumns]:
+    def _encode_events(self, events: pa.Table, now_ms: int, not_before_ms: int) -> EventColumns:
         offsets, types = events["offset"].to_numpy(), events["event_type"].combine_chunks()
         item_ids, timestamps = Rows.from_arrow(events["item_id"]), events["timestamp"].to_numpy()
         type_names, type_indexes = types.dictionary.to_pylist(), types.indices.to_numpy()
@@ -275,7 +275,7 @@ class LiveWriter:
         return EventColumns(
             user_ids=Array(UInt8, encode_ids(Rows.from_arrow(events["user_id"]))),
             item_ids=Array(UInt8, encode_ids(item_ids)),
-            items=Array(Node, (yield from self._shard.find_nodes(ITEM_IDS, item_ids))),
+            items=Array(Node, self._shard.find_nodes(ITEM_IDS, item_ids)),
             timestamps=Array(int, timestamps),
             fingerprints=Array(
                 UInt32, compute_fingerprints(hash_rows(item_ids, 0), type_names, type_indexes, timestamps)

@@ -7,8 +7,6 @@ from coengage.live.state import LiveState
 from coengage.live.user_events import MAX_LIVE_EVENTS
 from coengage.retrieval.attributes.conditions import Conditions
 from coengage.retrieval.graph import Graph
-from coengage.retrieval.graph_reads import Span
-from coengage.retrieval.messages import Outbox
 from coengage.retrieval.profiles import Profile
 from coengage.retrieval.requests import MAX_COUNT, MAX_LISTED_ITEMS
 from coengage.retrieval.routing import RequestOptions
@@ -129,7 +127,6 @@ class Context(Struct):
     head_queue: HeadQueue
     source_ranges: Array[SourceRange]
     leaders: SharedList  # The best items of all half-lives, before they are summed.
-    outbox: Outbox
 
 
 class RequestState(Struct):
@@ -159,7 +156,7 @@ class RequestState(Struct):
 
 
 class Batch(Struct):
-    """The memory of the requests of one message, while they wait for other shards."""
+    """The memory of the requests of one message."""
 
     requests: Array[RequestState]
     request_count: int
@@ -169,5 +166,4 @@ class Batch(Struct):
     queue_seeds: Array[QueueSeed]
     result_keys: Array[UInt32]
     result_values: Array[Int32]
-    replies: Array[Span]  # The unread part of each shard's reply.
     peer_new_ids: Bytes  # If another server has ranked the requests, the unread IDs of its new items.

@@ -1,16 +1,16 @@
 """Explains a response by the seed items and the cluster behind it. This is off the hot path."""
 
-from collections.abc import Callable
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from coengage.core.rows import Rows
+from coengage.core.rows import Buffer, Rows
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX
 from coengage.jit.types import Bytes
-from coengage.retrieval.engine import Engine
-from coengage.retrieval.messages import READ_SEEDS, Exchange, exchange_with_peers
+from coengage.retrieval.engine import Engine, RequestGroup
+from coengage.retrieval.messages import EXPLAIN_REQUEST, encode_message
 from coengage.retrieval.neighbors import extend_list, read_new_item_queue
 from coengage.retrieval.requests import ALL_SOURCES, U2I2I, Envelope, Request
 from coengage.retrieval.routing import pack_requests
@@ -18,31 +18,47 @@ from coengage.retrieval.routing import pack_requests
 _REASON_COUNT = 3
 
 
-def _read_seeds(engine: Engine, request: Request) -> Exchange[tuple[int, list[int], list[float], list[str]]]:
-    """Return the request's cluster, its seeds' indexes and weights, and the IDs of its new, visible seeds."""
+def request_explanation(engine: Engine, request: Request) -> dict[int, bytes]:
+    """Return the message for the shard of the request's user. Raise InvalidInputError for an invalid request."""
+    (group,) = engine.group_valid_requests([request])
+    return {group.shard: encode_message(EXPLAIN_REQUEST, msgspec.msgpack.encode(request))}
+
+
+def read_explanation(replies: Mapping[int, Buffer], envelope: Envelope) -> dict[str, Any]:
+    (explanation,) = map(msgspec.msgpack.decode, replies.values())
+    is_degraded = explanation["pool_degraded"] or envelope.pool_degraded
+    return explanation | {"version": envelope.version, "stale": envelope.stale, "pool_degraded": is_degraded}
+
+
+def _group_request(engine: Engine, request: Request) -> RequestGroup:
     buffers: list[Bytes] = []
-    ((shard, _, message),) = engine.group_requests(pack_requests([request._replace(sources=ALL_SOURCES)], buffers))
-    message = bytes([READ_SEEDS]) + message[1:]
-    if shard == engine.shard.number:
-        return msgspec.msgpack.decode((yield from engine.answer(message)))
-    return msgspec.msgpack.decode((yield from exchange_with_peers({shard: message}))[shard])
+    (group,) = engine.group_requests(pack_requests([request], buffers))
+    if group.shard != engine.shard.number:
+        raise ValueError(f"the user belongs to shard {group.shard}")
+    return group
 
 
-def explain(engine: Engine, request: Request, get_envelope: Callable[[], Envelope]) -> Exchange[dict[str, Any]]:
-    """Return the response with `cluster`, `seeds`, and `reasons`: the seeds that weigh most for each item."""
+def explain(engine: Engine, request: Request) -> dict[str, Any]:
+    """Return the response for a user of this shard with `cluster`, `seeds`, `hidden_seed_count` and `reasons`.
+
+    An item's reasons are the seeds that weigh most for it.
+    """
     shard = engine.shard
-    cluster, all_seeds, all_weights, new_ids = yield from _read_seeds(engine, request)
+    seed_group = _group_request(engine, request._replace(sources=ALL_SOURCES))
+    cluster, all_seeds, all_weights, new_keys = engine.read_seeds(seed_group)
+    is_new_hidden = shard.find_blocked(new_keys)
+    new_ids = shard.read_item_ids(new_keys[~is_new_hidden])
     is_visible = ~shard.find_blocked(np.array(all_seeds, np.uint32))
     seeds, seed_weights = np.array(all_seeds, np.uint32)[is_visible], np.array(all_weights)[is_visible]
-    seed_ids = yield from shard.read_ids(ITEM_IDS, seeds)
+    seed_ids = shard.read_ids(ITEM_IDS, seeds)
     has_hop, seed_lists = request.seed_items or request.filter or request.exclude_filter, []
-    for seed, seed_list in zip(seeds.tolist(), (yield from shard.read_lists(ITEM_LISTS, seeds)), strict=True):
-        seed_lists.append((yield from extend_list(shard, seed, seed_list)) if has_hop else seed_list[:2])
-    responses = yield from engine.recommend([request], lambda: get_envelope()._replace(http_head=b""))
+    for seed, seed_list in zip(seeds.tolist(), shard.read_lists(ITEM_LISTS, seeds), strict=True):
+        seed_lists.append(extend_list(shard, seed, seed_list) if has_hop else seed_list[:2])
+    responses = engine.collect_responses([_group_request(engine, request)], {}, Envelope(0))
     response = msgspec.json.decode(responses.bodies[0])
 
     item_ids = Rows.from_buffers([item_id.encode() for item_id in response["items"]])
-    item_indexes = (yield from shard.find_nodes(ITEM_IDS, item_ids))["index"].tolist()
+    item_indexes = shard.find_nodes(ITEM_IDS, item_ids)["index"].tolist()
     contributions: dict[int, list[tuple[float, str]]] = {index: [] for index in item_indexes}
     for seed_id, seed_weight, (indexes, weights) in zip(seed_ids, seed_weights, seed_lists, strict=True):
         for index, weight in zip(indexes.tolist(), (seed_weight * weights).tolist(), strict=True):
@@ -56,11 +72,16 @@ def explain(engine: Engine, request: Request, get_envelope: Callable[[], Envelop
         if len(keys):
             seed_ids.append(seed_id)
         weights = shares * max(all_weights, default=1.0)  # A new seed is listed, or among the user's newest items.
-        for item_id, weight in zip((yield from shard.read_item_ids(keys)), weights.tolist(), strict=True):
+        for item_id, weight in zip(shard.read_item_ids(keys), weights.tolist(), strict=True):
             if item_id in contributions_by_id:
                 contributions_by_id[item_id].append((-weight, seed_id))
     reasons = [
         [seed_id for _, seed_id in sorted(contributions_by_id[item_id])[:_REASON_COUNT]] if sources & U2I2I else []
         for item_id, sources in zip(response["items"], response["sources"], strict=True)
     ]
-    return response | {"cluster": None if cluster == NO_INDEX else cluster, "seeds": seed_ids, "reasons": reasons}
+    return response | {
+        "cluster": None if cluster == NO_INDEX else cluster,
+        "seeds": seed_ids,
+        "hidden_seed_count": int(np.count_nonzero(~is_visible)) + len(np.unique(new_keys[is_new_hidden])),
+        "reasons": reasons,
+    }

@@ -28,5 +28,5 @@ def create_graph(files: ShardFiles, shard: int, shard_count: int) -> Graph:
         popular_items=Array(UInt32, files.common["popular_items"]),
         popular_weights=Array(Float32, files.common["popular_weights"]),
         empty_row=allocate_array(UInt8, 2 * ROW_PADDING),
-        **{name: create_table(files, table, shard) for table, name in enumerate(TABLE_NAMES)},
+        **{name: create_table(files, table) for table, name in enumerate(TABLE_NAMES)},
     )

@@ -1,5 +1,6 @@
 """Drives the engines of all shards in one process."""
 
+import itertools
 import sys
 import threading
 from collections.abc import Sequence
@@ -16,15 +17,14 @@ from coengage.core.rows import Rows, compute_offsets
 from coengage.index.formats import USER_IDS
 from coengage.live.writer import LiveWriter
 from coengage.retrieval.engine import Candidates, Engine
-from coengage.retrieval.explanation import explain
-from coengage.retrieval.messages import Exchange, Finished, Result, advance_exchange
-from coengage.retrieval.neighbors import find_similar_items, find_similar_users
+from coengage.retrieval.explanation import read_explanation, request_explanation
+from coengage.retrieval.neighbors import find_similar_items
+from coengage.retrieval.replies import answer_message
 from coengage.retrieval.requests import DEFAULT_COUNT, Envelope, Neighbors, Request
 from coengage.retrieval.shard import Shard
+from coengage.retrieval.similar_users import SimilarUsersRead, read_user_ids
 
-
-def _get_envelope() -> Envelope:
-    return Envelope(version=0)
+_ENVELOPE = Envelope(version=0)
 
 
 class LocalEngine:
@@ -40,14 +40,6 @@ class LocalEngine:
     def get_lock(self) -> "threading.RLock":
         return self._lock
 
-    def run(self, exchange: Exchange[Result]) -> Result:
-        """Answer the messages of a generator of any of the engines, and return its result."""
-        with self._lock:
-            replies = None
-            while not isinstance(step := advance_exchange(exchange, replies), Finished):
-                replies = {shard: self.run(self.engines[shard].answer(message)) for shard, message in step.items()}
-            return step.result
-
     def set_ranking(self, ranking: RankingConfig) -> None:
         with self._lock:
             for engine in self.engines:
@@ -62,14 +54,21 @@ class LocalEngine:
     def recommend(self, requests: Sequence[bytes | Request], now_ms: int) -> list[bytes]:
         """Return each request's JSON response."""
         self.set_clock(now_ms)
-        return self.run(self._front.recommend(requests, _get_envelope)).bodies
+        with self._lock:
+            groups = self._front.group_valid_requests(requests)
+            replies = {
+                index: self.engines[group.shard].rank_for_peer(group.message)
+                for index, group in enumerate(groups)
+                if group.shard != self._front.shard.number
+            }
+            return self._front.collect_responses(groups, replies, _ENVELOPE).bodies
 
     def rank(self, requests: Sequence[bytes | Request], now_ms: int) -> Candidates:
         """Return what `recommend` would, as item keys. The graph must have one shard, and `requests` an element."""
         self.set_clock(now_ms)
         (engine,) = self.engines
         with self._lock:
-            results = [self.run(engine.rank(group)) for group in engine.group_valid_requests(requests)]
+            results = [engine.rank(group) for group in engine.group_valid_requests(requests)]
         offsets, *columns = zip(*results, strict=True)
         return Candidates(
             compute_offsets(np.concatenate([np.diff(part) for part in offsets])), *map(np.concatenate, columns)
@@ -78,22 +77,34 @@ class LocalEngine:
     def read_item_ids(self, keys: NDArray[np.uint32]) -> pa.DictionaryArray:
         """Return the IDs of the item keys that `rank` returned."""
         encoded_keys = pa.array(keys).dictionary_encode()
-        ids = self.run(self._front.shard.read_item_ids(encoded_keys.dictionary.to_numpy()))
+        with self._lock:
+            ids = self._front.shard.read_item_ids(encoded_keys.dictionary.to_numpy())
         return pa.DictionaryArray.from_arrays(encoded_keys.indices, pa.array(ids, pa.string()))
 
     def read_user_ids(self, indexes: range) -> list[str]:
         """Return the IDs of the graph's users at `indexes`, without those of deleted users."""
-        return list(filter(None, self.run(self._front.shard.read_ids(USER_IDS, np.array(indexes, np.uint32)))))
+        ids: list[str] = []
+        bounds = itertools.pairwise(self._front.shard.files.get_boundaries(USER_IDS))
+        with self._lock:
+            for engine, (start, end) in zip(self.engines, bounds, strict=True):
+                own_indexes = np.arange(max(indexes.start, start), min(indexes.stop, end), dtype=np.uint32)
+                ids += filter(None, read_user_ids(engine.shard, own_indexes))
+        return ids
 
     def explain(self, request: Request, now_ms: int) -> dict[str, Any]:
         self.set_clock(now_ms)
-        return self.run(explain(self._front, request, _get_envelope))
+        with self._lock:
+            return read_explanation(self._answer_messages(request_explanation(self._front, request)), _ENVELOPE)
 
     def find_similar_items(self, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Neighbors:
-        return self.run(find_similar_items(self._front.shard, item_id, count, **options))
+        with self._lock:
+            return find_similar_items(self._front.shard, item_id, count, **options)
 
     def find_similar_users(self, user_id: bytes, count: int) -> Neighbors:
-        return self.run(find_similar_users(self._front.shard, user_id, count))
+        read = SimilarUsersRead(self._front.shard, user_id, count)
+        with self._lock:
+            id_messages = read.request_ids(self._answer_messages(read.request_indexes()))
+            return read.collect_neighbors(self._answer_messages(id_messages))
 
     def apply_events(self, events: pa.Table, now_ms: int, not_before_ms: int = 0) -> None:
         """Apply live events in LOGGED_EVENT_SCHEMA, which are ordered by offset."""
@@ -102,18 +113,18 @@ class LocalEngine:
             self.set_clock(now_ms)
             for shard, writer in enumerate(self._writers):
                 if own_events := events if shards is None else events.filter(shards == shard):
-                    self.run(writer.prepare_events(own_events, now_ms, not_before_ms))()
+                    writer.prepare_events(own_events, now_ms, not_before_ms)()
             self._broadcast_activities(now_ms)
 
     def apply_hides(self, hides: pa.Table) -> None:
         with self._lock:
             for writer in self._writers:
-                self.run(writer.prepare_hides(hides))()
+                writer.prepare_hides(hides)()
 
     def apply_attributes(self, attributes: pa.Table) -> None:
         with self._lock:
             for writer in self._writers:
-                self.run(writer.prepare_attributes(attributes))()
+                writer.prepare_attributes(attributes)()
             for engine in self.engines:
                 engine.expire_trending()
 
@@ -122,8 +133,11 @@ class LocalEngine:
             self.set_clock(now_ms)
             for writer in self._writers:
                 writer.apply_deletions(deletions)
-                self.run(writer.resolve_removals())
+                writer.resolve_removals()
             self._broadcast_activities(now_ms)
+
+    def _answer_messages(self, messages: dict[int, bytes]) -> dict[int, bytes]:
+        return {shard: answer_message(self.engines[shard], message) for shard, message in messages.items()}
 
     def _broadcast_activities(self, now_ms: int) -> None:
         for sender in self._writers:

@@ -1,10 +1,10 @@
-"""All steps of a batch in one kernel, for requests that need no other shard."""
+"""All steps of a batch in one kernel, for requests of the own shard."""
 
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Bytes, Struct
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context
-from coengage.retrieval.planning import open_batch, plan_list_reads
+from coengage.retrieval.planning import choose_seeds, open_batch
 from coengage.retrieval.response_json import ResponseWriter, write_responses
 from coengage.retrieval.routing import Router, route_requests
 
@@ -12,10 +12,10 @@ NOT_LOCAL = -1
 
 
 class LocalSteps(Struct):
-    """The arguments of the steps, on a server that holds all item lists and IDs."""
+    """The arguments of the steps."""
 
     router: Router
-    message: Bytes  # The router's message to the own shard. Without rounds, no query overwrites it.
+    message: Bytes  # The router's message to the own shard.
     context: Context
     batch: Batch
     writer: ResponseWriter
@@ -29,6 +29,6 @@ def respond_locally(steps: LocalSteps, records: Bytes, record_size: int) -> int:
     if steps.router.own_count * record_size < len(records) or steps.router.has_unknown_name:
         return NOT_LOCAL
     open_batch(steps.context, steps.batch, steps.message)
-    plan_list_reads(steps.context, steps.batch)
+    choose_seeds(steps.context, steps.batch)
     rank_requests(steps.context, steps.batch)
     return write_responses(steps.context, steps.batch, steps.writer)

@@ -1,63 +1,44 @@
-"""Messages between shards. Each is a MessageHeader and `count` queries, and is answered in query order.
+"""Messages to a server of another shard. Each is a MessageHeader, a body and ROW_PADDING bytes, and has one reply.
 
-    kind           query                    answer
-    FIND_NODES     encoded ID               Node
-    READ_IDS       uint32 index             encoded ID, which is empty for a deleted user
-    READ_DEGREES   uint32 item index        uint32 number of users, or for HISTORIES, `ShardFiles.history_counts`
-    READ_LISTS     uint32 index             list
-    RANK_REQUESTS  request (routing.py)     results (result_messages.py)
-    READ_SEEDS     one request              MessagePack of its cluster, seed indexes, seed weights and new seeds' IDs
+    kind                 body                           reply
+    RANK_REQUESTS        `count` requests (routing.py)  Their results (result_messages.py)
+    EXPLAIN_REQUEST      MessagePack of a Request       MessagePack of its explanation
+    FIND_SIMILAR_USERS   A user's ID                    MessagePack of the neighbors' indexes and scores
+    READ_USER_IDS        uint32 indexes                 MessagePack of the IDs, which are empty for deleted users
 
-Messages and replies end with ROW_PADDING bytes.
+The receiver answers from its own memory, and never sends a message in turn.
 """
-
-from collections.abc import Generator, Mapping
-from typing import Generic, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 
-from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_BITS
 from coengage.index.encoded_ids import get_slot
-from coengage.index.formats import ROW_PADDING, USER_IDS
+from coengage.index.formats import ROW_PADDING
 from coengage.jit.arrays import define_view
 from coengage.jit.intrinsics import compile_inline
 from coengage.jit.memory import allocate_array, map_private_memory
-from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32, get_dtype, get_size
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32, get_dtype, get_size
 
-Result = TypeVar("Result")
-# Yields one round's messages by shard, and is sent their replies.
-Exchange: TypeAlias = Generator[dict[int, bytes], Mapping[int, Buffer], Result]
-
-FIND_NODES, READ_IDS, READ_DEGREES, READ_LISTS, RANK_REQUESTS, READ_SEEDS = range(6)
+RANK_REQUESTS, EXPLAIN_REQUEST, FIND_SIMILAR_USERS, READ_USER_IDS = range(4)
 # The odd number of cache lines avoids set conflicts between the messages of an Outbox.
 MAX_MESSAGE_SIZE = (4 << 20) + 5 * 64
 
 
 class MessageHeader(Struct):
-    kind: UInt16
-    table: UInt16
+    kind: UInt32
     count: UInt32
 
 
-class Node(Struct):
-    index: UInt32
-    code: UInt32
-
-
 class Outbox(Struct):
-    """One message per shard."""
+    """One RANK_REQUESTS message per shard."""
 
     messages: Bytes
     sizes: Array[int]  # Without the padding.
-    query_count: int
 
 
 HEADER_SIZE = get_size(MessageHeader)
 view_message_header = define_view(MessageHeader)
-# No query, of a kind that a replica answers only after it has replayed the log.
-PROBE_MESSAGE = np.array((READ_IDS, USER_IDS, 0), get_dtype(MessageHeader)).tobytes() + bytes(ROW_PADDING)
 
 
 @compile_inline
@@ -69,19 +50,17 @@ def get_shard(id_hash: int, shard_count: int) -> int:
 def reset_outbox(outbox: Outbox) -> None:
     for shard in range(len(outbox.sizes)):
         outbox.sizes[shard] = 0
-    outbox.query_count = 0
 
 
 @compile_inline
-def append_query(outbox: Outbox, shard: int, kind: int, table: int, size: int) -> Bytes:
-    """Add a query of `size` bytes to the message for `shard`, and return its memory."""
+def append_request(outbox: Outbox, shard: int, size: int) -> Bytes:
+    """Add a request of `size` bytes to the message for `shard`, and return its memory."""
     message, start = outbox.messages[MAX_MESSAGE_SIZE * shard :], max(outbox.sizes[shard], HEADER_SIZE)
     header = view_message_header(message, 0)
     if start + size + ROW_PADDING > MAX_MESSAGE_SIZE:
         raise ValueError("a message exceeds MAX_MESSAGE_SIZE")
-    header.kind, header.table, header.count = kind, table, 1 if start == HEADER_SIZE else header.count + 1
+    header.kind, header.count = RANK_REQUESTS, 1 if start == HEADER_SIZE else header.count + 1
     outbox.sizes[shard] = start + size
-    outbox.query_count += 1
     return message[start:]
 
 
@@ -106,38 +85,11 @@ class MessageBuilder:
 
 
 def get_message_kind(message: Buffer) -> int:
-    return int.from_bytes(message[:2], "little")
+    return int.from_bytes(message[:4], "little")
 
 
-def reads_live_state(message: Buffer) -> bool:
-    kind = get_message_kind(message)
-    return kind in (RANK_REQUESTS, READ_SEEDS) or (
-        kind == READ_IDS and int.from_bytes(message[2:4], "little") == USER_IDS
-    )
+def encode_message(kind: int, body: Buffer) -> bytes:
+    return b"".join([np.array((kind, 1), get_dtype(MessageHeader)).tobytes(), body, bytes(ROW_PADDING)])
 
 
-class Finished(NamedTuple, Generic[Result]):
-    result: Result
-
-
-def advance_exchange(
-    exchange: Exchange[Result], replies: Mapping[int, Buffer] | Exception | None
-) -> dict[int, bytes] | Finished[Result]:
-    """Return the messages of the next round, or the result. `replies` is None at first, or a failed round's error."""
-    try:
-        if replies is None:
-            return next(exchange)
-        return exchange.throw(replies) if isinstance(replies, Exception) else exchange.send(replies)
-    except StopIteration as stop:
-        return Finished(stop.value)
-
-
-def exchange_with_peers(messages: dict[int, bytes]) -> Exchange[Mapping[int, Buffer]]:
-    replies = (yield messages) if messages else {}
-    if replies.keys() != messages.keys():
-        raise UnavailableError(f"expected replies from shards {sorted(messages)}, got {sorted(replies)}")
-    return replies
-
-
-def encode_message(kind: int, table: int, count: int, queries: Buffer) -> bytes:
-    return b"".join([np.array((kind, table, count), get_dtype(MessageHeader)).tobytes(), queries, bytes(ROW_PADDING)])
+PROBE_MESSAGE = encode_message(READ_USER_IDS, b"")

@@ -1,4 +1,4 @@
-"""Similar items and similar users: a node's PageRank neighbors."""
+"""Similar items: an item's PageRank neighbors."""
 
 from typing import Any
 
@@ -9,14 +9,13 @@ from coengage.config.ranking import RankingConfig
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_ID_BYTES
-from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX, USER_IDS, USER_LISTS
+from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX
 from coengage.index.lists import DecodedList
 from coengage.live.item_queues import MAX_QUEUE_COUNT, MAX_QUEUE_LEVEL, NEW_ITEM_FLAG, QUEUE_LENGTH
 from coengage.live.state import LiveState
 from coengage.retrieval.attributes.matching import find_permitted_rows
 from coengage.retrieval.attributes.names import check_attribute_names
 from coengage.retrieval.hop import HOP_SEED_COUNT
-from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import DEFAULT_COUNT, MAX_COUNT, Neighbors, Request, check_range
 from coengage.retrieval.shard import Shard, WeightedIndexes, read_bits
 
@@ -24,13 +23,12 @@ from coengage.retrieval.shard import Shard, WeightedIndexes, read_bits
 _DEGREE_SHRINKAGE = 50.0
 
 
-def _find_index(shard: Shard, table: int, node_id: bytes, count: int) -> Exchange[NDArray[np.uint32]]:
+def check_neighbor_request(node_id: bytes, count: int) -> None:
     check_range("byte length of the ID", len(node_id), 1, MAX_ID_BYTES)
     check_range("count", count, 1, MAX_COUNT)
-    return (yield from shard.find_nodes(table, Rows.from_buffers([node_id])))["index"]
 
 
-def _round_scores(weights: NDArray[np.float64]) -> list[float]:
+def round_scores(weights: NDArray[np.float64]) -> list[float]:
     return [float(f"{weight:.4g}") for weight in weights.tolist()]
 
 
@@ -59,32 +57,33 @@ def read_new_item_queue(live: LiveState, item_id: bytes) -> WeightedIndexes:
     return _read_item_queue(live, NEW_ITEM_FLAG + id_hash % NEW_ITEM_FLAG)
 
 
-def extend_list(shard: Shard, item: int, item_list: DecodedList) -> Exchange[WeightedIndexes]:
+def extend_list(shard: Shard, item: int, item_list: DecodedList) -> WeightedIndexes:
     """Return the list of `item`. If it is pruned, add its first neighbors' lists (see hop.py)."""
     keys, weights, pruned_share = item_list
     if not pruned_share:
         return keys, weights
     factors = pruned_share * weights[:HOP_SEED_COUNT] / weights[:HOP_SEED_COUNT].sum()
-    lists = yield from shard.read_lists(ITEM_LISTS, keys[:HOP_SEED_COUNT])
+    lists = shard.read_lists(ITEM_LISTS, keys[:HOP_SEED_COUNT])
     keys, rows = np.unique(np.concatenate([keys, *(neighbors.indexes for neighbors in lists)]), return_inverse=True)
     terms = [weights, *(factor * neighbors.weights for factor, neighbors in zip(factors, lists, strict=True))]
     return keys[keys != item], np.bincount(rows, np.concatenate(terms))[keys != item]
 
 
-def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Exchange[Neighbors]:
+def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Neighbors:
     """Return the item's list, and then the other items of its queue. `options` are fields of a Request.
 
     A hidden item's page needs alternatives. An orphaned item gets none, as they are deleted users' items.
     """
     check_attribute_names(shard.live.attributes, Request(**options))
-    index, live = (yield from _find_index(shard, ITEM_IDS, item_id, count)), shard.live
+    check_neighbor_request(item_id, count)
+    index, live = shard.find_nodes(ITEM_IDS, Rows.from_buffers([item_id]))["index"], shard.live
     keys, weights = index[:0], np.zeros(0)
     if index[0] != NO_INDEX:
         if read_bits(live.items.orphaned.values, index)[0]:
             return Neighbors([], [])
-        (item_list,) = yield from shard.read_lists(ITEM_LISTS, index)
-        keys, weights = yield from extend_list(shard, index[0], item_list)
-        weights = _correct_popularity(weights, (yield from shard.read_degrees(keys)), shard.manifest.ranking)
+        (item_list,) = shard.read_lists(ITEM_LISTS, index)
+        keys, weights = extend_list(shard, index[0], item_list)
+        weights = _correct_popularity(weights, shard.read_degrees(keys), shard.manifest.ranking)
     is_new = index[0] == NO_INDEX
     live_keys, shares = read_new_item_queue(live, item_id) if is_new else _read_item_queue(live, int(index[0]))
     is_added = ~np.isin(live_keys, keys)
@@ -92,15 +91,4 @@ def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT,
     order = np.argsort(-weights, kind="stable")
     rows = order[~shard.find_blocked(keys[order])]
     rows = rows[find_permitted_rows(live.attributes, Request(**options), keys[rows])[:count]]
-    return Neighbors((yield from shard.read_item_ids(keys[rows])), _round_scores(weights[rows]))
-
-
-def find_similar_users(shard: Shard, user_id: bytes, count: int) -> Exchange[Neighbors]:
-    index = yield from _find_index(shard, USER_IDS, user_id, count)
-    if index[0] == NO_INDEX:
-        return Neighbors([], [])
-    ((indexes, weights, _),) = yield from shard.read_lists(USER_LISTS, index)
-    weights = np.minimum.accumulate(weights)  # Coarse levels can round a later weight above an earlier one.
-    own_id, *ids = yield from shard.read_ids(USER_IDS, np.concatenate([index, indexes]))
-    rows = [row for row, neighbor_id in enumerate(ids) if own_id and neighbor_id][:count]
-    return Neighbors([ids[row] for row in rows], _round_scores(weights[rows]))
+    return Neighbors(shard.read_item_ids(keys[rows]), round_scores(weights[rows]))

@@ -1,26 +1,16 @@
-"""The steps of a batch before its ranking. Each may leave messages in the outbox, whose replies the next one reads."""
+"""The steps of a batch before its ranking: finding its users, their seeds and those seeds' lists."""
 
-from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, copy_id, get_encoded_size, hash_id, measure_ids
-from coengage.index.formats import ITEM_IDS, NO_INDEX, ROW_PADDING
+from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, copy_id, get_encoded_size, measure_ids
+from coengage.index.formats import NO_INDEX, ROW_PADDING
 from coengage.index.strengths import STRENGTHS
-from coengage.index.tables import Lookup, find_nodes, find_part, get_code, get_list, prefetch_list
+from coengage.index.tables import find_nodes, find_part, get_code, get_list, prefetch_list
 from coengage.jit.arrays import as_uint16, order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
-from coengage.jit.types import Array, Bytes, UInt32, get_size
+from coengage.jit.types import Array, Bytes, UInt32
 from coengage.live.item_queues import get_queue_id
 from coengage.live.items import find_new_key
 from coengage.retrieval.context import Batch, Context, RequestState
-from coengage.retrieval.graph_reads import as_nodes
-from coengage.retrieval.messages import (
-    FIND_NODES,
-    HEADER_SIZE,
-    MAX_MESSAGE_SIZE,
-    Node,
-    append_query,
-    get_shard,
-    reset_outbox,
-    view_message_header,
-)
+from coengage.retrieval.messages import HEADER_SIZE, MAX_MESSAGE_SIZE, view_message_header
 from coengage.retrieval.profiles import find_profiles, get_home_cluster
 from coengage.retrieval.requests import (
     MAX_COUNT,
@@ -35,27 +25,6 @@ from coengage.retrieval.seeds import MAX_QUEUE_SEEDS, QueueSeed, Seed, get_age_w
 from coengage.retrieval.sources.item_queues import has_queue_entries
 
 _USER_SEED_RATIO = 0.25  # The summed weight of a user's own seeds, relative to that of a request's seed items.
-_NODE_SIZE = get_size(Node)
-
-
-@compile_inline
-def take_reply_bytes(batch: Batch, shard: int, size: int) -> Bytes:
-    """Return the unread part of a shard's reply, and mark `size` bytes of it as read."""
-    data = batch.replies[shard].data
-    if size + ROW_PADDING > len(data):
-        raise ValueError("a reply is truncated")
-    batch.replies[shard].data = data[size:]
-    return data
-
-
-@compile_helper
-def _plan_item_lookups(context: Context, request: RequestState) -> None:
-    item_id = request.listed_ids
-    for _ in range(len(request.listed_keys)):
-        shard, size = get_shard(hash_id(item_id), context.graph.shard_count), get_encoded_size(item_id)
-        if shard != context.graph.shard:
-            copy_id(append_query(context.outbox, shard, FIND_NODES, ITEM_IDS, size), item_id)
-        item_id = item_id[size:]
 
 
 @compile_inline
@@ -71,15 +40,14 @@ def _split_terms(data: Bytes, count: int) -> tuple[Bytes, Bytes]:
 
 
 @compile_entry
-def open_batch(context: Context, batch: Batch, message: Bytes) -> int:
-    """Read the requests of `message`, and find their users. Return the number of item IDs that other shards hold."""
+def open_batch(context: Context, batch: Batch, message: Bytes) -> None:
+    """Read the requests of `message`, and find their users."""
     if not HEADER_SIZE + ROW_PADDING <= len(message) <= MAX_MESSAGE_SIZE or view_message_header(message, 0).count > len(
         batch.requests
     ):
         raise ValueError("the size or the count is out of range")
     batch.request_count, data = view_message_header(message, 0).count, message[HEADER_SIZE:]
     user_ids, listed_keys = context.user_ids, batch.listed_keys
-    reset_outbox(context.outbox)
     for row in range(batch.request_count):
         request, lengths = batch.requests[row], as_uint16(data[OPTIONS_SIZE:])
         seed_count, excluded_count = lengths[0], lengths[1]
@@ -98,25 +66,11 @@ def open_batch(context: Context, batch: Batch, message: Bytes) -> int:
         request.filter, data = _split_terms(data, lengths[2])
         request.exclude_filter, data = _split_terms(data, lengths[3] + lengths[4])  # With the scenario's.
         request.max_per_value, data = _split_terms(data, lengths[5])
-        if not context.graph.item_ids.is_replicated:
-            _plan_item_lookups(context, request)
     user_ids = context.user_ids
     for start in range(0, batch.request_count, len(context.lookups)):
         lookups = context.lookups[: batch.request_count - start]
         user_ids = user_ids[find_profiles(context.graph, context.live, user_ids, lookups, batch.profiles[start:]) :]
     batch.peer_new_ids = message[:0]
-    return context.outbox.query_count
-
-
-@compile_helper
-def _resolve_item(context: Context, batch: Batch, lookup: Lookup) -> tuple[int, int]:
-    """Return a listed item's key and cluster code."""
-    graph, key, code = context.graph, lookup.index, get_code(lookup.codes, 0)
-    shard = get_shard(lookup.id_hash, graph.shard_count)
-    if not graph.item_ids.is_replicated and shard != graph.shard:
-        node = as_nodes(take_reply_bytes(batch, shard, _NODE_SIZE))[0]
-        key, code = node.index, node.code
-    return find_new_key(context.live.items, lookup.encoded_id) if key == NO_INDEX else key, code
 
 
 @compile_inline
@@ -150,14 +104,16 @@ def resolve_added_items(context: Context, request: RequestState) -> bool:
 
 
 @compile_helper
-def _resolve_listed_items(context: Context, batch: Batch, request: RequestState, seeds: Array[Seed]) -> int:
+def _resolve_listed_items(context: Context, request: RequestState, seeds: Array[Seed]) -> int:
     """Fill `listed_keys`. Write the distinct seed items that the version knows to `seeds`, and return their number."""
     item_ids, keys, seed_count = request.listed_ids, request.listed_keys, 0
     for start in range(0, len(keys), len(context.lookups)):
         lookups = context.lookups[: len(keys) - start]
         item_ids = item_ids[find_nodes(context.graph.item_ids, item_ids, lookups) :]
         for row in range(start, start + len(lookups)):
-            keys[row], code = _resolve_item(context, batch, lookups[row - start])
+            lookup = lookups[row - start]
+            is_known, code = lookup.index != NO_INDEX, get_code(lookup.codes, 0)
+            keys[row] = lookup.index if is_known else find_new_key(context.live.items, lookup.encoded_id)
             is_seed = row < request.listed_seed_count and keys[row] < context.graph.item_ids.row_count
             if is_seed and _is_first_occurrence(keys, row):
                 seed, seed_count = seeds[seed_count], seed_count + 1
@@ -218,15 +174,14 @@ def _prefetch_lists(context: Context, seeds: Array[Seed]) -> None:
 
 
 @compile_entry
-def plan_list_reads(context: Context, batch: Batch) -> int:
-    """Choose each request's cluster and seeds. Return the number of lists that other shards hold."""
+def choose_seeds(context: Context, batch: Batch) -> None:
+    """Choose each request's cluster and seeds. Each request's lists are located while the next one's are prefetched."""
     free_seeds = batch.seeds
-    reset_outbox(context.outbox)
     for row in range(batch.request_count + 1):
         if row < batch.request_count:
             request = batch.requests[row]
             request.cluster = get_home_cluster(context.live, request.profile)
-            seed_count = _resolve_listed_items(context, batch, request, free_seeds)
+            seed_count = _resolve_listed_items(context, request, free_seeds)
             if request.options.sources & U2I2I:
                 seed_count = _append_user_seeds(context, request, free_seeds, seed_count)
             request.seeds = free_seeds[: seed_count if request.options.sources & U2I2I else 0]
@@ -236,4 +191,3 @@ def plan_list_reads(context: Context, batch: Batch) -> int:
                 _choose_queue_seeds(context, request, batch.queue_seeds[2 * MAX_QUEUE_SEEDS * row :])
         if row > 0:
             _locate_lists(context, batch.requests[row - 1].seeds)
-    return context.outbox.query_count

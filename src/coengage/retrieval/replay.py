@@ -21,7 +21,7 @@ from coengage.model.fusion import FusionInputs
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.planning import open_batch, plan_list_reads
+from coengage.retrieval.planning import choose_seeds, open_batch
 from coengage.retrieval.requests import ALL_SOURCES
 from coengage.retrieval.routing import pack_requests, route_requests
 from coengage.retrieval.scoring.fusion import create_fusion_inputs, move_fusion_inputs
@@ -68,7 +68,7 @@ def _create_ranker(
             context.trending_time_ms = shard.live.clock.now_ms
         route_requests(steps.router, Array(UInt8, records[query].data), requests.itemsize, 0)
         open_batch(context, batch, steps.message)
-        plan_list_reads(context, batch)
+        choose_seeds(context, batch)
         rank_requests(context, batch)
         count, ranked_keys = counts[0], keys
         result.scores[query, :count] = values[:count] >> SOURCE_BIT_COUNT
@@ -83,9 +83,9 @@ def _create_ranker(
 def _find_item_keys(engine: LocalEngine, item_ids: pa.Array) -> pa.Array:
     """Return each item's key in the version or in the live state, or else NO_INDEX."""
     shard = engine.engines[0].shard
-    keys = engine.run(shard.find_nodes(ITEM_IDS, Rows.from_arrow(item_ids)))["index"].astype(np.int64)
+    keys = shard.find_nodes(ITEM_IDS, Rows.from_arrow(item_ids))["index"].astype(np.int64)
     new_keys = shard.manifest.item_count + np.arange(shard.live.items.totals.new_count, dtype=np.uint32)
-    new_ids = pa.array(engine.run(shard.read_item_ids(new_keys)), item_ids.type)
+    new_ids = pa.array(shard.read_item_ids(new_keys), item_ids.type)
     keys[pc.index_in(new_ids, item_ids).to_numpy()] = new_keys
     return pa.array(keys)
 
@@ -118,7 +118,7 @@ class Replay(NamedTuple):
         window_start = np.searchsorted(log.times, cut_time_ms - 1000 * self.pool_window)
         engine.apply_events(self._read_events(int(window_start), self.cut, 0), cut_time_ms)
         writer = LiveWriter(shard, self.manifest.event_weights)
-        apply_events = engine.run(writer.prepare_replay(self._read_events(self.cut, len(log.times), 1)))
+        apply_events = writer.prepare_replay(self._read_events(self.cut, len(log.times), 1))
         live_counts, times = (log.count_earlier_events(rows) - self.cut).tolist(), log.times[rows].tolist()
         for query, (live_count, now_ms) in enumerate(zip(live_counts, times, strict=True)):
             writer.set_clock(now_ms)

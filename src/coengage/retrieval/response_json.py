@@ -13,17 +13,14 @@ from coengage.index.encoded_ids import (
     measure_ids,
     needs_escape,
 )
-from coengage.index.formats import ITEM_IDS
 from coengage.index.id_cells import CellFormat, decode_cell, get_overflow_id, is_overflow
-from coengage.index.tables import LOCAL, find_part, get_cell
+from coengage.index.tables import find_part, get_cell
 from coengage.jit.arrays import as_int64, as_uint16, as_uint32, copy_elements, get_array_address, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, is_likely
 from coengage.jit.types import Array, Bytes, Int32, Struct
 from coengage.jit.vectors import LANE_COUNT, define_record_store, load_vector, scale_lanes
 from coengage.live.items import get_new_id
 from coengage.retrieval.context import Batch, Context, RequestState
-from coengage.retrieval.messages import READ_IDS, append_query, reset_outbox
-from coengage.retrieval.planning import take_reply_bytes
 from coengage.retrieval.requests import ALL_SOURCES, MAX_COUNT, Envelope
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
 
@@ -175,20 +172,6 @@ def _prepend_http_head(writer: ResponseWriter, body_start: int, body_length: int
     return start - len(head)
 
 
-@compile_entry
-def plan_id_reads(context: Context, batch: Batch) -> int:
-    """Request the results' IDs that other shards hold, and return their number."""
-    table = context.graph.item_ids
-    reset_outbox(context.outbox)
-    for number in range(batch.request_count):
-        keys = batch.requests[number].result_keys
-        for row in range(batch.requests[number].result_count):
-            shard = find_part(table, keys[row]).shard if keys[row] < table.row_count else LOCAL
-            if shard != LOCAL:
-                as_uint32(append_query(context.outbox, shard, READ_IDS, ITEM_IDS, 4))[0] = keys[row]
-    return context.outbox.query_count
-
-
 @compile_helper
 def _find_new_id(context: Context, batch: Batch, key: int) -> Bytes:
     encoded_id = batch.peer_new_ids
@@ -207,12 +190,8 @@ def _locate_ids(context: Context, batch: Batch, request: RequestState, ids: Arra
             result.data, result.read_size = _find_new_id(context, batch, keys[row]), 0
             continue
         part = find_part(table, keys[row])
-        if is_likely(part.shard == LOCAL):
-            result.data, result.cell_format = get_cell(part, keys[row]), part.cell_format
-            result.read_size = part.cell_format.read_size
-        else:
-            size = get_encoded_size(take_reply_bytes(batch, part.shard, 0))
-            result.data, result.read_size = take_reply_bytes(batch, part.shard, size), 0
+        result.data, result.cell_format = get_cell(part, keys[row]), part.cell_format
+        result.read_size = part.cell_format.read_size
     for row in range(count):
         prefetch_element(ids[row].data, 0)
     for row in range(count):  # A cell can cross a cache line.

@@ -16,8 +16,7 @@ from coengage.jit.arrays import as_uint16, copy_elements, define_cast, define_vi
 from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_dtype, get_size
 from coengage.retrieval.attributes.conditions import Conditions, has_unknown_name
-from coengage.retrieval.graph_reads import Span
-from coengage.retrieval.messages import MAX_MESSAGE_SIZE, RANK_REQUESTS, Outbox, append_query, get_shard, reset_outbox
+from coengage.retrieval.messages import MAX_MESSAGE_SIZE, Outbox, append_request, get_shard, reset_outbox
 from coengage.retrieval.requests import MAX_LISTED_ITEMS, MAX_TERM_BYTES, MAX_TERM_COUNT, Request
 
 
@@ -43,6 +42,10 @@ class PackedIds(Struct):
     scenario_exclude_filter: Bytes
     max_per_value: Bytes
     user_id_length: UInt16
+
+
+class Span(Struct):
+    data: Bytes
 
 
 class Router(Struct):
@@ -121,7 +124,7 @@ def route_requests(router: Router, records: Bytes, record_size: int, start: int)
             total_size += len(lists[index].data)
         for terms in (ids.filter, ids.exclude_filter, ids.scenario_exclude_filter, ids.max_per_value):
             router.has_unknown_name |= len(terms) != 0 and has_unknown_name(router.conditions, terms)
-        target = append_query(outbox, shard, RANK_REQUESTS, 0, total_size)
+        target = append_request(outbox, shard, total_size)
         router.own_count += shard == router.own_shard
         copy_elements(target, record, OPTIONS_SIZE)
         copy_id(target[REQUEST_HEADER_SIZE:], user_id)

@@ -26,17 +26,17 @@ from coengage.retrieval.attributes.matching import select_matching_rows
 from coengage.retrieval.attributes.updates import apply_attribute_rows
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.completeness import lacks_records_for_terms
-from coengage.retrieval.graph_reads import answer_read
-from coengage.retrieval.planning import open_batch, plan_list_reads
-from coengage.retrieval.response_json import plan_id_reads, write_responses
+from coengage.retrieval.graph_reads import write_degrees, write_ids, write_list, write_nodes
+from coengage.retrieval.planning import choose_seeds, open_batch
+from coengage.retrieval.response_json import write_responses
 from coengage.retrieval.result_messages import read_results, write_results
 from coengage.retrieval.routing import PACKED_REQUEST, route_requests
 
 # The groups take similar times to compile.
 KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (rank_requests,),
-    (open_batch, plan_list_reads, answer_read),
-    (route_requests, plan_id_reads, write_responses, read_results, write_results),
+    (open_batch, choose_seeds, write_nodes, write_ids, write_degrees, write_list),
+    (route_requests, write_responses, read_results, write_results),
     (apply_user_events, delete_users, set_items_hidden, write_new_ids, translate_keys),
     (apply_activities, summarize_activities, clear_pool, load_item_counts),
     (apply_attribute_rows, select_matching_rows, lacks_records_for_terms),

@@ -97,7 +97,7 @@ def _replay_window(store: Store, inputs: _Inputs, task: int) -> RankingConfig | 
     )
     log = convert_to_replay_log(window_source.read_events(store, 1.0).filter(is_complete))
     engine = LocalEngine(manifest, directory)
-    users = engine.run(engine.engines[0].shard.find_nodes(USER_IDS, Rows.from_arrow(log.events["user_id"])))
+    users = engine.engines[0].shard.find_nodes(USER_IDS, Rows.from_arrow(log.events["user_id"]))
     log = log._replace(is_new_user=log.is_new_user & (users["index"] == NO_INDEX))
     cut = int(np.searchsorted(log.times, version.cut_time_ms, "right"))
     replay = Replay(log, cut, manifest, directory, config.serving.pool_window)

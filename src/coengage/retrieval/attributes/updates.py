@@ -32,7 +32,7 @@ from coengage.retrieval.attributes.store import (
     has_value,
     list_values,
 )
-from coengage.retrieval.messages import Exchange, Node
+from coengage.retrieval.graph_reads import Node
 from coengage.retrieval.shard import Shard
 
 _MAX_SET_SIZE = ID_HEADER_SIZE + 4 * (BITMAP_WORD_COUNT + MAX_VALUE_COUNT) + COPY_SIZE
@@ -254,7 +254,7 @@ def _write_rows(live: LiveState, rows: AttributeRows) -> None:
         allocate_huge_pages(column[: round(4 * live.items.known_count / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
 
 
-def prepare_attribute_rows(shard: Shard, table: pa.Table, is_older: bool) -> Exchange[Callable[[], None]]:
+def prepare_attribute_rows(shard: Shard, table: pa.Table, is_older: bool) -> Callable[[], None]:
     """Return the write of `table`. A filter sees all or none of the changes of an item's adjacent rows."""
     names, values = table["attribute"].combine_chunks(), table["values"].combine_chunks()
     lengths = values.value_lengths().to_numpy()
@@ -266,7 +266,7 @@ def prepare_attribute_rows(shard: Shard, table: pa.Table, is_older: bool) -> Exc
     term_names[terms.indexes.values] = name_column.indexes.values[value_rows]
     rows = AttributeRows(
         items=items,
-        nodes=Array(Node, (yield from shard.find_nodes(ITEM_IDS, item_ids))),
+        nodes=Array(Node, shard.find_nodes(ITEM_IDS, item_ids)),
         names=name_column,
         terms=terms,
         term_names=Array(UInt32, term_names),

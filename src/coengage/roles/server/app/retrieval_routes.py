@@ -31,6 +31,7 @@ class BatchBody(RecommendationParameters, kw_only=True):
 class Explanation(Recommendations, frozen=True):
     cluster: Annotated[int | None, Meta(description="The user's cluster code, from which U2U2I draws.")]
     seeds: Annotated[list[str], Meta(description="The items from which U2I2I starts.")]
+    hidden_seed_count: Annotated[int, Meta(description="Further seeds, which are hidden and so not named.")]
     reasons: Annotated[list[list[str]], Meta(description="For each item, the seeds that contribute most.")]
 
 

@@ -168,7 +168,7 @@ class DirectResponder:
 
     def _renew_permit(self) -> bool:
         snapshot, now, state = self._retriever.get_snapshot(None), read_clock(), self._state
-        if not snapshot or snapshot.loaded.engine.needs_rounds or (seconds := snapshot.get_healthy_seconds()) <= 0:
+        if not snapshot or (seconds := snapshot.get_healthy_seconds()) <= 0:
             return False
         self._answer_slice = compile_direct_kernel()
         self._version = state.version = snapshot.state.version

@@ -1,15 +1,16 @@
 """Answers the requests that direct.py leaves, because they may wait for other servers or for etcd."""
 
 import asyncio
+import functools
 from collections import defaultdict
 from collections.abc import Mapping
 
 from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.rows import Buffer
 from coengage.core.slots import compute_slot, get_shard_slots
 from coengage.core.tasks import start_task
 from coengage.retrieval.attributes.names import find_name_errors
 from coengage.retrieval.engine import RequestGroup
-from coengage.retrieval.messages import Exchange
 from coengage.retrieval.requests import MAX_BATCH_SIZE
 from coengage.roles.server.batching.sender import ResponseSender
 from coengage.roles.server.http.connection_group import ConnectionGroup
@@ -19,6 +20,7 @@ from coengage.roles.server.http.shedding import OVERLOAD_ERROR
 from coengage.roles.server.reads.failover import ReadForwarder
 from coengage.roles.server.reads.retriever import Retriever, ServingSnapshot
 from coengage.roles.server.runtime.metrics import Counter
+from coengage.roles.server.shards.call import ShardCall
 
 # The longest interval between batches at a moderate CPU utilization, without and with messages to other shards.
 LOCAL_INTERVAL, _REMOTE_INTERVAL = 0.002, 0.008
@@ -117,12 +119,14 @@ class Responder:
             batch = self._refuse_invalid_rows(batch, errors)
             groups = engine.group_requests(batch.records)
         remote_count = sum([len(group.rows) for group in groups if group.shard != own_shard])
-        is_remote = engine.needs_rounds or 4 * remote_count > batch.size
-        self.interval_limit = _REMOTE_INTERVAL if is_remote else LOCAL_INTERVAL
+        self.interval_limit = _REMOTE_INTERVAL if 4 * remote_count > batch.size else LOCAL_INTERVAL
         for group in sorted(groups, key=lambda group: group.shard == own_shard):  # The messages are sent first.
             requests = batch if len(groups) == 1 else batch.select_rows(group.rows)
-            if group.shard == own_shard or self._waiting_counts[group.shard] < _MAX_WAITING_REQUESTS:
-                snapshot.start_exchange(self._answer_group(requests, group, snapshot))
+            if group.shard == own_shard:
+                self._answer_group(requests, group, snapshot)
+            elif self._waiting_counts[group.shard] < _MAX_WAITING_REQUESTS:
+                self._waiting_counts[group.shard] += requests.size
+                snapshot.send_group(group, functools.partial(self._answer_from_call, requests, group, snapshot))
             else:
                 self._sender.refuse_requests(requests, OVERLOAD_ERROR)
 
@@ -132,20 +136,29 @@ class Responder:
             self._sender.refuse_requests(batch.select_rows([row]), error)
         return batch.select_rows(row for row in range(batch.size) if row not in errors)
 
-    def _answer_group(self, batch: Batch, group: RequestGroup, snapshot: ServingSnapshot) -> Exchange[None]:
-        engine, is_own_shard = snapshot.loaded.engine, group.shard == snapshot.loaded.shard
-        self._waiting_counts[group.shard] += batch.size
-        self.running_count += is_own_shard
+    def _answer_from_call(self, batch: Batch, group: RequestGroup, snapshot: ServingSnapshot, call: ShardCall) -> None:
+        self._waiting_counts[group.shard] -= batch.size
+        if call.error:
+            self._sender.refuse_requests(batch, convert_error(call.error))
+        else:
+            self._answer_group(batch, group, snapshot, call.reply, call.is_lagging)
+
+    def _answer_group(
+        self,
+        batch: Batch,
+        group: RequestGroup,
+        snapshot: ServingSnapshot,
+        reply: Buffer | None = None,
+        is_peer_lagging: bool = False,
+    ) -> None:
+        engine = snapshot.loaded.engine
         try:
-            degraded_count = yield from engine.respond(group, snapshot.create_http_envelope)
+            degraded_count = engine.respond(group, snapshot.create_http_envelope(is_peer_lagging), reply)
         except Exception as error:
             self._sender.refuse_requests(batch, convert_error(error))
         else:
             self._sender.send_responses(batch, engine.vectors, 200)
             self._count_flags(degraded_count, batch.size * snapshot.is_stale())
-        finally:
-            self._waiting_counts[group.shard] -= batch.size
-            self.running_count -= is_own_shard
 
     def _count_flags(self, degraded_count: int, stale_count: int) -> None:
         if degraded_count or stale_count:

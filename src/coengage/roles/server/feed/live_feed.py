@@ -10,7 +10,6 @@ import aiohttp
 import structlog
 
 from coengage.core.clock import SteadyClock, read_clock
-from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.live.activities import KEYS_PER_ACTIVITY
 from coengage.live.activity_log import ActivityFrame, ActivityLog
@@ -18,7 +17,6 @@ from coengage.live.pool import PROTECTED_SECONDS
 from coengage.live.removal_backlog import MAX_BACKLOG_BYTES
 from coengage.live.writer import LiveWriter
 from coengage.log.tail.tailer import LogChunk
-from coengage.retrieval.messages import Exchange, Finished, advance_exchange
 from coengage.roles.server.feed.activity_streams import ActivitySender, ActivityService, ActivityStream
 from coengage.roles.server.feed.live_budget import LiveBudget
 from coengage.roles.server.runtime.pacing import Pacer
@@ -29,7 +27,6 @@ Result = TypeVar("Result")
 
 _MAX_PENDING_CHUNKS = 3  # A replay decodes, prepares and writes different chunks at once.
 _MIN_OVERLAP_BYTES = 512 << 20  # Of free live memory, which doesn't yet reflect the pending chunks.
-_RETRY_DELAY = 0.25
 _MAX_INLINE_EVENTS = 20_000  # About 10 ms of work. For less, the switch to a thread is a large part of the cost.
 _MAX_HEAD_COUNT = 1000
 _OVERDUE_SHARE = 0.35  # Of `pool_max_lag`. A stream that is this late changes its replica before responses degrade.
@@ -73,7 +70,7 @@ class LiveFeed:
         self._heads: deque[tuple[int, float]] = deque(maxlen=_MAX_HEAD_COUNT)
 
     def pause(self) -> None:
-        """Stop the streams, and block the next call of `apply_chunk` and the retries of the current one."""
+        """Stop the streams, and block the next call of `apply_chunk`."""
         if self._sender_key:
             self._sender.close()
             if self._resources.activities.senders.get(self._sender_key) is self._sender:
@@ -149,13 +146,13 @@ class LiveFeed:
         chunk = self.budget.admit_chunk(chunk)
         if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
-            await self._write(await self._run_until_applied(lambda: self._writer.prepare_hides(chunk.hides), False))
+            await self._write(await _call(lambda: self._writer.prepare_hides(chunk.hides), False))
         if chunk.attributes.num_rows:
             await self._apply_in_background(lambda: self._apply_attributes(chunk))
         if chunk.deletions.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(lambda: self._writer.apply_deletions(chunk.deletions))
-            await self._run_until_applied(self._writer.resolve_removals, is_inline=False)
+            await _call(self._writer.resolve_removals, is_inline=False)
         if chunk.events.num_rows > _MAX_INLINE_EVENTS or (chunk.events.num_rows and self._pending):
             await self._apply_in_background(lambda: self._apply_events(chunk, is_inline=False))
         elif chunk.events.num_rows:
@@ -289,14 +286,14 @@ class LiveFeed:
 
     async def _apply_attributes(self, chunk: LogChunk) -> None:
         async with self._prepare_lock:
-            write = await self._run_until_applied(
+            write = await _call(
                 lambda: self._writer.prepare_attributes(chunk.attributes, chunk.has_older_attributes), False
             )
         await self._write(write)
 
     async def _apply_events(self, chunk: LogChunk, is_inline: bool) -> None:
         async with self._prepare_lock:
-            write_events = await self._run_until_applied(
+            write_events = await _call(
                 lambda: self._writer.prepare_events(chunk.events, self._clock.get_time_ms(), self._previous_read_ms),
                 is_inline,
             )
@@ -308,19 +305,6 @@ class LiveFeed:
 
         await self._write(write_chunk, is_inline)
 
-    async def _run_until_applied(self, create_exchange: Callable[[], Exchange[Result]], is_inline: bool) -> Result:
-        while True:
-            try:
-                return await self._run_exchange(create_exchange(), is_inline)
-            except UnavailableError as error:
-                _logger.warning("cannot apply the log", version=self._version, error=str(error))
-                await asyncio.sleep(_RETRY_DELAY)
-                await self._is_active.wait()
 
-    async def _run_exchange(self, exchange: Exchange[Result], is_inline: bool) -> Result:
-        replies = None
-        while True:
-            advance = functools.partial(advance_exchange, exchange, replies)
-            if isinstance(step := advance() if is_inline else await asyncio.to_thread(advance), Finished):
-                return step.result
-            replies, _ = await self._resources.shards.read_shards(self._version, step)
+async def _call(function: Callable[[], Result], is_inline: bool) -> Result:
+    return function() if is_inline else await asyncio.to_thread(function)

@@ -181,7 +181,7 @@ class RequestProcess:
         await self._peer_transport.accept(lambda: HttpConnection(self._clients, self._peer_router), connection)
 
     async def _serve_peer(self, connection: socket.socket) -> None:
-        service = ShardService(self._versions, self._shards, self._peer_messages)
+        service = ShardService(self._versions, self._peer_messages)
         await self._peer_transport.accept(lambda: service, connection)
 
 

@@ -1,23 +1,26 @@
-"""Runs the engine across shards. Every response with a version passes the lease and staleness checks here."""
+"""Runs reads on the served version. Every response with a version passes the lease and staleness checks here."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.retrieval.explanation import explain
-from coengage.retrieval.messages import PROBE_MESSAGE, Exchange, Finished, advance_exchange
-from coengage.retrieval.neighbors import find_similar_items, find_similar_users
+from coengage.core.rows import Buffer
+from coengage.retrieval.engine import RequestGroup
+from coengage.retrieval.explanation import read_explanation, request_explanation
+from coengage.retrieval.messages import PROBE_MESSAGE
+from coengage.retrieval.neighbors import find_similar_items
 from coengage.retrieval.options import parse_scenarios
 from coengage.retrieval.requests import Envelope, Request, Responses
+from coengage.retrieval.similar_users import SimilarUsersRead
 from coengage.roles.server.http.responses import get_json_response_head
 from coengage.roles.server.runtime.node_state import NodeState
+from coengage.roles.server.shards.call import ShardCall
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 from coengage.roles.server.versions.state import ServingState, SharedServingState
-
-Result = TypeVar("Result")
 
 
 class Retriever:
@@ -98,21 +101,30 @@ class ServingSnapshot:
         return is_stale
 
     async def recommend(self, requests: Sequence[Request], http_head: bytes = b"") -> Responses:
-        return await self._run_exchange(
-            self.loaded.engine.recommend(requests, lambda: self._create_envelope(http_head))
+        groups = self.loaded.engine.group_valid_requests(requests)
+        remote_groups = {index: group for index, group in enumerate(groups) if group.shard != self.loaded.shard}
+        results = await asyncio.gather(
+            *(self._read_shards({group.shard: group.message}) for group in remote_groups.values())
         )
+        replies = {index: result[groups[index].shard] for index, result in zip(remote_groups, results, strict=True)}
+        return self.loaded.engine.collect_responses(groups, replies, self._create_envelope(http_head))
 
-    def start_exchange(self, exchange: Exchange[None]) -> None:
-        self._retriever.shards.start_exchange(self.state.version, exchange, self._set_lagging)
+    def send_group(self, group: RequestGroup, on_finished: Callable[[ShardCall], None]) -> None:
+        self._retriever.shards.send_message(self.state.version, group.shard, group.message, on_finished)
 
     async def explain(self, request: Request) -> dict[str, Any]:
-        return await self._run_exchange(explain(self.loaded.engine, request, self._create_envelope))
+        replies = await self._read_shards(request_explanation(self.loaded.engine, request))
+        return read_explanation(replies, self._create_envelope())
 
     async def find_similar(
         self, namespace: Literal["items", "users"], node_id: bytes, **options: Any
     ) -> dict[str, Any]:
-        find_neighbors = find_similar_items if namespace == "items" else find_similar_users
-        ids, scores = await self._run_exchange(find_neighbors(self.loaded.local_shard, node_id, **options))
+        if namespace == "items":
+            ids, scores = find_similar_items(self.loaded.local_shard, node_id, **options)
+        else:
+            read = SimilarUsersRead(self.loaded.local_shard, node_id, **options)
+            id_messages = read.request_ids(await self._read_shards(read.request_indexes()))
+            ids, scores = read.collect_neighbors(await self._read_shards(id_messages))
         # Similar users depend only on the graph and on deletions, which are never dropped.
         is_degraded = self.is_degraded(Request(**options)) if namespace == "items" else self._is_lagging
         flags = {"stale": self.check_staleness(), "pool_degraded": is_degraded}
@@ -123,24 +135,21 @@ class ServingSnapshot:
         if shards := set(range(self.loaded.manifest.shard_count)) - {self.loaded.shard}:
             await self._retriever.shards.read_shards(self.state.version, dict.fromkeys(shards, PROBE_MESSAGE))
 
-    def create_http_envelope(self) -> Envelope:
-        return self._create_envelope(get_json_response_head())
+    def create_http_envelope(self, is_peer_lagging: bool = False) -> Envelope:
+        envelope = self._create_envelope(get_json_response_head())
+        return envelope._replace(pool_degraded=True) if is_peer_lagging else envelope
 
     def _is_late(self) -> bool:
         return self._is_lagging or self._is_pool_degraded
 
-    def _set_lagging(self) -> None:
-        self._is_lagging = True
-
     def _create_envelope(self, http_head: bytes = b"") -> Envelope:
         return Envelope(self.state.version, self.check_staleness(), self._is_late(), http_head)
 
-    async def _run_exchange(self, exchange: Exchange[Result]) -> Result:
-        try:
-            replies = None
-            while not isinstance(step := advance_exchange(exchange, replies), Finished):
-                replies, is_lagging = await self._retriever.shards.read_shards(self.state.version, step)
-                self._is_lagging |= is_lagging
-            return step.result
-        finally:
-            exchange.close()
+    async def _read_shards(self, messages: dict[int, bytes]) -> dict[int, Buffer]:
+        """Return each shard's reply. This server answers the message for its own shard."""
+        own_shard = self.loaded.shard
+        peer_messages = {shard: message for shard, message in messages.items() if shard != own_shard}
+        replies, is_lagging = await self._retriever.shards.read_shards(self.state.version, peer_messages)
+        self._is_lagging |= is_lagging
+        own_replies = {own_shard: self.loaded.answer_message(messages[own_shard])} if own_shard in messages else {}
+        return {**replies, **own_replies}

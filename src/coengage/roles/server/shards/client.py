@@ -1,14 +1,12 @@
 """Sends messages to the replicas of other shards."""
 
 import asyncio
-import functools
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 
 from coengage.config import Config
 from coengage.core.retry_budget import RetryBudget
 from coengage.core.rows import Buffer
-from coengage.retrieval.messages import Exchange, Finished, advance_exchange
 from coengage.roles.server.runtime.metrics import Counter, SharedMetrics
 from coengage.roles.server.shards.call import READ_TIMEOUT, ShardCall
 from coengage.roles.server.shards.hedge_delay import HedgeDelay
@@ -70,25 +68,3 @@ class ShardClient:
                 raise call.error
             replies[call.shard], is_lagging = call.reply, is_lagging or call.is_lagging
         return replies, is_lagging
-
-    def start_exchange(self, version: int, exchange: Exchange[None], on_lag: Callable[[], None] = lambda: None) -> None:
-        """Run `exchange` up to its first round, and resume it from the callback of each round's last reply.
-
-        A failed round raises UnavailableError in `exchange`. `on_lag` precedes replies from a lagging live state.
-        """
-
-        def advance(replies: Mapping[int, Buffer] | Exception | None) -> None:
-            if not isinstance(step := advance_exchange(exchange, replies), Finished):
-                on_finished = functools.partial(collect_call, [], len(step))
-                for shard, message in step.items():
-                    self.send_message(version, shard, message, on_finished)
-
-        def collect_call(calls: list[ShardCall], expected_count: int, call: ShardCall) -> None:
-            calls.append(call)
-            if call.is_lagging:
-                on_lag()
-            if len(calls) == expected_count:
-                error = next((call.error for call in calls if call.error), None)
-                advance(error or {call.shard: call.reply for call in calls})
-
-        advance(None)

@@ -8,11 +8,9 @@ from typing import NamedTuple
 
 import structlog
 
-from coengage.core.errors import UnavailableError
-from coengage.retrieval.messages import RANK_REQUESTS, Exchange, get_message_kind, reads_live_state
+from coengage.retrieval.messages import EXPLAIN_REQUEST, RANK_REQUESTS, get_message_kind
 from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS, AdmissionRule
 from coengage.roles.server.runtime.frames import FrameProtocol
-from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.peer import DEGRADED, FRESH, LAGGING, OVERLOADED, PING, REFUSED
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
@@ -74,9 +72,9 @@ class MessageQueue:
 class ShardService(FrameProtocol):
     """One accepted connection."""
 
-    def __init__(self, versions: Mapping[int, LoadedVersion], shards: ShardClient, queue: MessageQueue) -> None:
+    def __init__(self, versions: Mapping[int, LoadedVersion], queue: MessageQueue) -> None:
         super().__init__()
-        self._versions, self._shards, self._queue = versions, shards, queue
+        self._versions, self._queue = versions, queue
 
     def receive_frame(self, call_id: int, version: int, shard: int, kind: int, payload: memoryview) -> None:
         if kind == PING:
@@ -86,19 +84,14 @@ class ShardService(FrameProtocol):
 
     def answer_message(self, call: tuple[int, int, int], payload: memoryview) -> None:
         _, version, shard = call
-        loaded, is_live = self._versions.get(version), reads_live_state(payload)
-        if loaded is None or loaded.shard != shard or (is_live and not loaded.is_replayed()):
+        loaded = self._versions.get(version)
+        if loaded is None or loaded.shard != shard or not loaded.is_replayed():
             self.send_frame(*call, REFUSED, b"")
             return
-        is_degraded = get_message_kind(payload) == RANK_REQUESTS and loaded.is_pool_degraded()
-        reply_kind = LAGGING if is_live and loaded.is_lagging() else DEGRADED if is_degraded else FRESH
-        self._shards.start_exchange(version, self._send_reply(call, reply_kind, loaded.engine.answer(payload)))
-
-    def _send_reply(self, call: tuple[int, int, int], kind: int, exchange: Exchange[bytes]) -> Exchange[None]:
+        is_degraded = get_message_kind(payload) in (RANK_REQUESTS, EXPLAIN_REQUEST) and loaded.is_pool_degraded()
+        reply_kind = LAGGING if loaded.is_lagging() else DEGRADED if is_degraded else FRESH
         try:
-            self.send_frame(*call, kind, (yield from exchange))
-        except UnavailableError:
-            self.send_frame(*call, REFUSED, b"")
+            self.send_frame(*call, reply_kind, loaded.answer_message(payload))
         except ValueError as error:
             logger.warning("a peer sent a malformed message", cause=str(error))
             self.transport.abort()

@@ -11,9 +11,11 @@ from typing import Any, NamedTuple, TypeVar
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
+from coengage.core.rows import Buffer
 from coengage.live.state import DEFAULT_LIVE_BYTES
 from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.engine import Engine
+from coengage.retrieval.replies import answer_message
 from coengage.retrieval.shard import Shard
 from coengage.retrieval.warmup import compile_kernels
 from coengage.roles.server.runtime.shared_memory import map_shared_file
@@ -60,6 +62,10 @@ class LoadedVersion:
     @functools.cached_property
     def engine(self) -> Engine:
         return Engine(self.local_shard)
+
+    def answer_message(self, message: Buffer) -> bytes:
+        """Return the reply to another server's message, or raise ValueError if that is malformed."""
+        return answer_message(self.engine, message)
 
     def warm(self) -> None:
         """Load the kernels, and map the pages of the files and of the live state."""

@@ -317,10 +317,10 @@ function describeSources(sources, reasons, cluster) {
   return descriptions.filter(Boolean).map((parts) => createElement("div", {}, ...[parts].flat()));
 }
 
-function renderCandidates(userId, { version, items, scores, sources, reasons, cluster, seeds }) {
+function renderCandidates(userId, { version, items, scores, sources, reasons, cluster, seeds, hidden_seed_count: hiddenCount }) {
   const history = seeds.length
     ? ["Based on the user's items ", ...createIdList(seeds.slice(0, 10)), seeds.length > 10 ? ` and ${seeds.length - 10} more.` : "."]
-    : ["They are based on no item of this user. Imported events and new items may need a build, and hidden items don't count."];
+    : [hiddenCount ? "Based on hidden items of this user." : "They are based on no item of this user. Imported events and new items may need a build."];
   setContent("lookup-summary", `${items.length} candidates for `, createId(userId), ` from version ${version}. `, ...history);
   const rows = items.map((item, index) =>
     createRow(index + 1, createId(item), scores[index].toPrecision(3), describeSources(sources[index], reasons[index], cluster)),
