@@ -8,7 +8,6 @@ import pytest
 
 from coengage.build.pipeline import STAGE_SHARES
 from coengage.config import Config
-from coengage.core.manifest import VersionMemory
 from coengage.publication.progress import StageProgress
 from coengage.publication.records import BuildInputs
 from coengage.roles.controller import build_runner
@@ -31,7 +30,7 @@ def create_runner(monkeypatch, stage_names, cached_names=()):
                     else:
                         clock.return_value += 1000 * STAGE_SHARES[name] / TASK_COUNT
                     yield on_progress(StageProgress(name, TASK_COUNT, 0, count))
-            result.set_result(Mock(model_copy=lambda update: Mock(memory=VersionMemory(0, 0, 0, None))))
+            result.set_result(Mock(model_copy=lambda update: Mock(memory=None, event_count=0)))
 
         async def run_build(_):
             return await result

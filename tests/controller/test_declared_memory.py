@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 from dataclasses import replace
+from unittest.mock import Mock
 
 import msgspec
 import pyarrow as pa
@@ -21,6 +22,7 @@ from coengage.etcd.membership import KNOWN_NODES_PREFIX, Members, NodeInfo
 from coengage.publication.records import BuildStatus, ControllerStatus, VersionRecord
 from coengage.roles.controller.server_memory import (
     choose_memory_budget,
+    choose_repeat_budget,
     choose_swap_shard_count,
     compute_version_memory,
 )
@@ -94,6 +96,29 @@ def test_event_budget_follows_a_graph_that_is_near_the_limit():
     assert [choose_budget(size) for size in (100, 400, 600, 750)] == [None, 1500, 1000, 800]
     assert choose_budget(400, shard_count=1) == 750
     assert choose_budget(100, limits_events=True) == 6000
+
+
+@pytest.mark.parametrize(
+    ("unprunable_bytes", "list_share", "last_day_count", "attempt_id", "expected_budget"),
+    [
+        (900, 0.1, 0, "build", None),
+        (950, 1, 0, "build", None),
+        (950, 0.1, 0, "build", 789),
+        (950, 0.1, 0, "build-1000", 500),
+        (1500, 1, 0, "build", 500),
+        (1500, 0, 1000, "build", None),
+    ],
+)
+def test_build_is_repeated_if_its_lists_get_almost_no_memory(
+    unprunable_bytes, list_share, last_day_count, attempt_id, expected_budget
+):
+    manifest = Mock(
+        memory=VersionMemory(100, 0, unprunable_bytes, 1100), event_count=1000, replicated_list_share=list_share
+    )
+    inputs = Mock(
+        build_id="build", attempt_id=attempt_id, event_budget=5000, aggregates=Mock(level_counts=[last_day_count])
+    )
+    assert choose_repeat_budget(manifest, inputs) == expected_budget
 
 
 @pytest.mark.parametrize(

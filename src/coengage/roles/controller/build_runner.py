@@ -71,9 +71,10 @@ from coengage.roles.controller.published_window import read_published_rule
 from coengage.roles.controller.quality_gate import QualityGate, exclude_retracted, exclude_rolled_back
 from coengage.roles.controller.server_memory import (
     choose_memory_budget,
+    choose_repeat_budget,
     choose_swap_shard_count,
     compute_version_memory,
-    scale_event_count,
+    mark_memory_budget,
 )
 from coengage.roles.controller.switch_driver import PUBLICATION_STAGE, RetractedGraphError, SwitchDriver
 from coengage.roles.controller.worker_cleanup import WorkerCleanup
@@ -476,20 +477,11 @@ class BuildRunner:
         cut_clock_time: float,
         cached_attempts: CachedAttempts,
     ) -> Manifest:
-        """Repeat the stages with fewer events while the version is too large even without its item lists."""
+        """Repeat the stages with fewer events while the version leaves too little memory for its item lists."""
         while True:
             manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, cached_attempts)
-            memory = manifest.memory
-            assert memory is not None
-            if (
-                memory.limit is None
-                or memory.table_bytes + memory.unprunable_bytes <= memory.limit
-                or min(manifest.event_count, inputs.event_budget)
-                <= inputs.aggregates.level_counts[0]  # They always stay.
-            ):
-                limits_events = inputs.is_memory_budget and manifest.is_budget_binding
-                return manifest.model_copy(update={"memory": replace(memory, limits_events=limits_events)})
-            event_budget = scale_event_count(min(manifest.event_count, inputs.event_budget), memory, memory.limit)
+            if (event_budget := choose_repeat_budget(manifest, inputs)) is None:
+                return mark_memory_budget(manifest) if inputs.is_memory_budget else manifest
             logger.warning(
                 "build restarted to fit the servers' memory", build_id=inputs.build_id, event_budget=event_budget
             )

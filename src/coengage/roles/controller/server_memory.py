@@ -3,12 +3,15 @@
 See journal/decisions/memory/declared-memory.md.
 """
 
-from coengage.core.manifest import VersionMemory
+from dataclasses import replace
+
+from coengage.core.manifest import Manifest, VersionMemory
 from coengage.etcd.membership import Members, NodeInfo
-from coengage.publication.records import GraphSummary
+from coengage.publication.records import BuildInputs, GraphSummary
 
 _MIN_REPLICAS_FOR_SWAP = 4  # Two then serve while the others swap.
 _UNPRUNABLE_SHARE = 0.75  # Of the files' memory. The rest is for item lists, and for the growth until the next build.
+_MAX_UNPRUNABLE_SHARE = 0.9  # Beyond it, a build is repeated.
 _MIN_OBSERVED_SHARE = 0.5  # Of the unprunable files' memory. Smaller graphs don't predict the size of larger ones.
 _MIN_BUDGET_RATIO = 0.25  # For a graph whose tables alone exceed the memory.
 
@@ -29,7 +32,7 @@ def compute_version_memory(members: Members, resident_version_count: int) -> int
     return min((server.graph_memory // resident_version_count for server in _list_servers(members)), default=None)
 
 
-def scale_event_count(event_count: int, memory: VersionMemory, version_memory: int) -> int:
+def _scale_event_count(event_count: int, memory: VersionMemory, version_memory: int) -> int:
     """Return how many events fit in `version_memory`, if a graph of `event_count` events takes `memory`."""
     ratio = _UNPRUNABLE_SHARE * (version_memory - memory.table_bytes) / max(memory.unprunable_bytes, 1)
     return max(int(event_count * max(ratio, _MIN_BUDGET_RATIO)), 1)
@@ -40,5 +43,24 @@ def choose_memory_budget(graph: GraphSummary | None, shard_count: int, version_m
     if graph is None or graph.memory is None or version_memory is None or not graph.event_count:
         return None
     event_count = graph.event_count * min(shard_count, graph.shard_count) // graph.shard_count
-    budget = scale_event_count(event_count, graph.memory, version_memory)
+    budget = _scale_event_count(event_count, graph.memory, version_memory)
     return budget if graph.memory.limits_events or _MIN_OBSERVED_SHARE * budget < graph.event_count else None
+
+
+def choose_repeat_budget(manifest: Manifest, inputs: BuildInputs) -> int | None:
+    """Return the lower event budget with which the build of `manifest` must be repeated, if it must."""
+    memory, event_count = manifest.memory, min(manifest.event_count, inputs.event_budget)
+    if memory is None or memory.limit is None or event_count <= inputs.aggregates.level_counts[0]:
+        return None  # The last day's events always stay.
+    is_complete = manifest.replicated_list_share == 1 and memory.total_bytes <= memory.limit
+    if is_complete or memory.unprunable_bytes <= _MAX_UNPRUNABLE_SHARE * (memory.limit - memory.table_bytes):
+        return None
+    budget = _scale_event_count(event_count, memory, memory.limit)
+    # If the first repeat was not enough, nodes leave much more slowly than events. Later builds raise the budget again.
+    return budget if inputs.attempt_id == inputs.build_id else min(budget, (event_count + 1) // 2)
+
+
+def mark_memory_budget(manifest: Manifest) -> Manifest:
+    """Return `manifest` with the record that its event budget follows from the servers' memory."""
+    memory = manifest.memory and replace(manifest.memory, limits_events=manifest.is_budget_binding)
+    return manifest.model_copy(update={"memory": memory})
