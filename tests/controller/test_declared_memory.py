@@ -46,7 +46,7 @@ def test_versions_that_share_the_memory_leave_the_slack(limit, process_bytes, ev
     version_bytes = data.draw(st.integers(0, memory.graph_bytes))
     version_limit = memory.get_version_limit(version_bytes)
     assert version_limit > version_bytes
-    total_bytes = process_bytes + version_limit * 2 // memory.count_halves(version_bytes)
+    total_bytes = memory.process_bytes + version_limit * 2 // memory.count_halves(version_bytes)
     assert total_bytes <= 0.9 * limit or (memory.is_overcommitted() and memory.graph_bytes == MIN_GRAPH_BYTES)
 
 

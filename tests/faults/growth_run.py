@@ -175,7 +175,7 @@ async def run_cluster(directory, limit_mib, shard_count, replica_count, populati
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
-@click.option("--limit-mib", default=1536)
+@click.option("--limit-mib", default=2048)
 @click.option("--shards", default=2)
 @click.option("--replicas", default=2, help="With 4, the servers hold one version.")
 @click.option("--nodes", default=2_500_000, help="Of the whole log.")

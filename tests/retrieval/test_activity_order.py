@@ -21,7 +21,7 @@ import numpy as np, psutil
 from coengage.live.activities import KEYS_PER_ACTIVITY
 from coengage.live.activity_log import ACTIVITY_BYTES, ActivityBlock
 from coengage.live.activity_order import take_ordered_blocks
-from coengage.roles.server.runtime.heap import configure_allocators
+from coengage.core.heap import configure_allocators
 
 def create_block(length):
     activities = np.ones(length * ACTIVITY_BYTES.itemsize, np.uint8).view(ACTIVITY_BYTES)

@@ -5,8 +5,9 @@ import sys
 
 SCRIPT = """
 import asyncio, threading
+from coengage.core.heap import configure_allocators, trim_heap
+configure_allocators()
 import numpy as np, psutil, pyarrow as pa
-from coengage.roles.server.runtime.heap import configure_allocators, trim_heap
 
 def use_buffers():
     for _ in range(3):
@@ -15,7 +16,6 @@ def use_buffers():
         barrier.wait()
         del buffers
 
-configure_allocators()
 pa.array(np.ones(1))
 barrier, initial_size = threading.Barrier(8), psutil.Process().memory_info().rss
 threads = [threading.Thread(target=use_buffers) for _ in range(8)]

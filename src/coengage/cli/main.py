@@ -72,8 +72,9 @@ def exit_with_error(message: str, exit_code: int) -> NoReturn:
 def main() -> None:
     # No command uses BLAS threads, and starting one per core costs seconds of CPU on a large machine.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    if sys.argv[1:2] == ["node"] and "server" in sys.argv:  # A reload must wait until the server has started.
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+    if sys.argv[1:2] == ["node"] and "server" in sys.argv:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # A reload must wait until the server has started.
+        importlib.import_module("coengage.core.heap").configure_allocators()  # It needs glibc.
     try:
         sys.exit(group.main(prog_name="coengage", standalone_mode=False))
     except click.exceptions.NoArgsIsHelpError as error:

@@ -10,7 +10,8 @@ from coengage.core.errors import UnavailableError
 
 MIN_GRAPH_BYTES = 512 << 20  # The tables of two versions take up to half of this, even in a small graph.
 _MIN_LIVE_BYTES = 128 << 20
-_SLACK_SHARE = 0.1  # For buffers, page tables and the page cache.
+_BUFFER_BYTES = 128 << 20  # Of the main process, for writes and replays.
+_SLACK_SHARE = 0.1  # For peaks of buffers, page tables and the page cache.
 _LIVE_SHARE, _MAX_LIVE_SHARE = 1 / 8, 1 / 2
 EVENT_SHARE = 0.75  # Of a version's live memory. The rest stays available for hides and upserts.
 _TOLERANCE = 1.05  # The processes' size differs a little at each start. A version's excess takes live memory.
@@ -44,6 +45,7 @@ class MemoryDivision(NamedTuple):
 
 def divide_memory(limit: int, process_bytes: int, event_bytes: int | None = None) -> MemoryDivision:
     """`event_bytes` is `serving.live_memory`."""
+    process_bytes += _BUFFER_BYTES
     requested_bytes = min(2 * (event_bytes or 0) / EVENT_SHARE, _MAX_LIVE_SHARE * limit)
     live_bytes = int(max(requested_bytes, _LIVE_SHARE * limit, _MIN_LIVE_BYTES))
     graph_bytes = max(int((1 - _SLACK_SHARE) * limit) - process_bytes - live_bytes, MIN_GRAPH_BYTES)

@@ -10,6 +10,7 @@ import structlog
 
 from coengage.config import Config
 from coengage.core.clock import SteadyClock
+from coengage.core.heap import trim_heap_periodically
 from coengage.core.memory_division import MemoryDivision, divide_memory
 from coengage.core.resources import read_core_count, read_memory_limit, read_private_memory
 from coengage.etcd.client import EtcdClient
@@ -37,7 +38,6 @@ from coengage.roles.server.processes.reloading import reload_on_signal
 from coengage.roles.server.processes.request_process import ProcessSettings, lower_background_priority
 from coengage.roles.server.reads.failover import FAILOVER_PORT_OFFSET
 from coengage.roles.server.reads.retriever import Retriever
-from coengage.roles.server.runtime.heap import configure_allocators, trim_heap_periodically
 from coengage.roles.server.runtime.metrics import METRICS_ROW_BYTES, SharedMetrics
 from coengage.roles.server.runtime.node_state import NodeState
 from coengage.roles.server.runtime.pacing import Pacer
@@ -160,7 +160,6 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
 async def run_node(config: Config, config_path: Path) -> None:
     """Run a server until cancelled, then finish the requests in progress."""
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
-    configure_allocators()
     replace_unwritable_cache(config.node.data_directory / "kernels")
     compile_event_loop_kernels()
     load_event_decoder()

@@ -1,10 +1,9 @@
-"""Returns the main process's freed memory to the system."""
+"""Returns a server's freed memory to the system."""
 
 import asyncio
 import ctypes
+import os
 from typing import NoReturn
-
-import pyarrow as pa
 
 _TRIM_INTERVAL = 5.0
 _LIBC = ctypes.CDLL(None)
@@ -12,11 +11,14 @@ _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From <malloc.
 
 
 def configure_allocators() -> None:
-    """Unmap the largest buffers when they are freed. By default, each thread of a replay retains its own."""
+    """Unmap the largest buffers when they are freed. By default, each thread of a replay retains its own.
+
+    Call this before the import of Arrow, which selects its readers' pool, and starts a thread that would get an arena.
+    """
+    os.environ["ARROW_DEFAULT_MEMORY_POOL"] = "system"
     _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 << 20)  # Above an import's batch, whose buffers would fault in again.
     _LIBC.mallopt(_M_TRIM_THRESHOLD, 128 << 20)
     _LIBC.mallopt(_M_ARENA_MAX, 1)  # `malloc_trim` frees the end of no other arena.
-    pa.set_memory_pool(pa.system_memory_pool())
 
 
 async def trim_heap() -> None:
