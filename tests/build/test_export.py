@@ -2,18 +2,29 @@ import duckdb
 import numpy as np
 import pytest
 
-from coengage.build.export import GraphExport
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
+from coengage.build.export import GraphExport, add_item_user_neighbors
 from coengage.build.local_build import build_locally
 from coengage.cli.export import TABLES
-from coengage.config import Config
+from coengage.config import Config, parse_config
+from coengage.model.encoder import NeighborEncoder
 from tests.support.graph_reference import create_topic_events
+
+
+class CustomEncoder(NeighborEncoder):
+    pass
+
+
+def complete_manifest(manifest, directory):
+    return add_item_user_neighbors(LocalExecutor(LocalStore(directory, "export"), 2), manifest)
 
 
 @pytest.fixture(scope="module")
 def database(tmp_path_factory):
     directory = tmp_path_factory.mktemp("export")
     events = create_topic_events(300, 60, 30_000)
-    export = GraphExport(build_locally(events, Config(), directory), directory, record_neighbor_count=5)
+    manifest = complete_manifest(build_locally(events, Config(), directory), directory)
+    export = GraphExport(manifest, directory, record_neighbor_count=5)
     assert export.partition_count > 1
     with duckdb.connect() as connection:
         connection.register("events", events)
@@ -48,6 +59,23 @@ def test_records_are_the_join_of_edges_and_neighbors(database, side):
     expected = f"""SELECT {edge}, item_neighbors[:5], user_neighbors[:5], item_scores[:5]
         FROM edges JOIN neighbors ON type = {side}_type AND id = {side}_id"""
     assert query_rows(database, actual) == query_rows(database, expected)
+
+
+@pytest.mark.parametrize("ranking", [{}, {"restart_probability": 0.4, "tune": False}])
+def test_export_computes_the_lists_that_only_a_custom_encoder_reads(tmp_path, ranking):
+    def list_checksums(manifest):
+        return [file.checksum for file in manifest.export_files if "/item-user-neighbors/" in file.name]
+
+    events = create_topic_events(300, 60, 30_000)
+    configs = (
+        {"ranking": ranking, "build": build} for build in ({}, {"encoder": "tests.build.test_export:CustomEncoder"})
+    )
+    default, custom = (
+        build_locally(events, parse_config(config), tmp_path / str(index)) for index, config in enumerate(configs)
+    )
+    assert not list_checksums(default) and len(list_checksums(custom)) > 1
+    assert list_checksums(complete_manifest(default, tmp_path / "0")) == list_checksums(custom)
+    assert complete_manifest(custom, tmp_path / "1") == custom
 
 
 def test_embeddings_have_unit_length_and_codes_have_levels(database):

@@ -10,30 +10,90 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from coengage.build.executor import RowFiles, Store
+from coengage.build.executors.local_executor import LocalExecutor
 from coengage.build.stages.codes import Embeddings
-from coengage.build.stages.edges import get_table_name
+from coengage.build.stages.edges import get_table_name, read_source_nodes
 from coengage.build.stages.indexes import Nodes
 from coengage.build.stages.models import Codebook
-from coengage.build.tables import restore_columns, select_columns, split_rows
+from coengage.build.tables import fetch_rows, restore_columns, select_columns, split_rows, write_columns, write_lists
 from coengage.core.array_file import Arrays, map_arrays
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.graph.budgets import get_list_budget
 from coengage.graph.lists import get_entry_rows, truncate_rows
 from coengage.graph.packing import concatenate_rows, unpack_lists
-from coengage.graph.pagerank import NodeType
+from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
+from coengage.graph.products import Operand
 from coengage.graph.sorting import find_distinct
 from coengage.model.quantizer import NO_CODE
 
 Indexes = NDArray[np.int64]  # Sorted and distinct.
 Batch = dict[str, pa.Array]
 
+NEIGHBOR_TABLES = frozenset({"records", "neighbors"})
+_ITEM_USER_NEIGHBORS = get_table_name(NodeType.ITEM, NodeType.USER, "neighbors")
 _NODE_BATCH_SIZE = 8192
 _EDGE_BATCH_SIZE = 32_768
 
 
+def _list_table_files(manifest: Manifest, table: str) -> list[FileReference]:
+    return [file for file in manifest.export_files if PurePosixPath(file.name).parent.name == table]
+
+
 def list_user_files(manifest: Manifest) -> list[FileReference]:
-    return [file for file in manifest.export_files if PurePosixPath(file.name).parent.name == "user-nodes"]
+    return _list_table_files(manifest, "user-nodes")
+
+
+class _StoredGraph:
+    """A version's typed graph, whose files a local store has. Tasks number the users' partitions, then the items'."""
+
+    def __init__(self, store: Store, manifest: Manifest) -> None:
+        self.manifest = manifest
+        self.budget = get_list_budget(manifest.user_count + manifest.item_count, manifest.budget_scale)
+        self.node_files = list_user_files(manifest) + _list_table_files(manifest, "item-nodes")
+        self.edge_files = [
+            [
+                file
+                for source in NodeType
+                for file in _list_table_files(manifest, get_table_name(source, target, "edges"))
+            ]
+            for target in NodeType
+        ]
+        self.partition_count = len(self.node_files) // len(NodeType)
+        self.boundaries = compute_offsets([len(store.read_arrays(file)["degrees"]) for file in self.node_files])
+
+    def read_nodes(self, store: Store, task: int) -> SourceNodes:
+        node_type = NodeType(task // self.partition_count)
+        first_index = int(self.boundaries[task]) - node_type * self.manifest.user_count
+        edges = [files[task] for files in self.edge_files]
+        return read_source_nodes(store, node_type, first_index, self.node_files[task], edges)
+
+
+def _write_user_transitions(store: Store, graph: _StoredGraph, task: int) -> FileReference:
+    rows = pack_transitions(graph.read_nodes(store, task), graph.budget)[NodeType.USER]
+    return write_columns(store, "user-transitions", task, rows)
+
+
+def _write_item_user_neighbors(store: Store, inputs: tuple[_StoredGraph, RowFiles], partition: int) -> FileReference:
+    graph, transitions = inputs
+    nodes, user_count = graph.read_nodes(store, graph.partition_count + partition), graph.manifest.user_count
+    operand = Operand(partial(fetch_rows, store, transitions, graph.boundaries), user_count)
+    restart_probability = graph.manifest.ranking.restart_probability
+    lists = compute_pagerank(nodes, NodeType.USER, operand, user_count, restart_probability, graph.budget)
+    return write_lists(store, _ITEM_USER_NEIGHBORS, partition, lists)
+
+
+def add_item_user_neighbors(executor: LocalExecutor, manifest: Manifest) -> Manifest:
+    """Compute the lists that a build omits unless its encoder reads them. NEIGHBOR_TABLES need them."""
+    if _list_table_files(manifest, _ITEM_USER_NEIGHBORS):
+        return manifest
+    graph = _StoredGraph(executor.store, manifest)
+    transitions = RowFiles(executor.run_stage("transitions", _write_user_transitions, graph, len(graph.node_files)))
+    files = executor.run_stage("pagerank", _write_item_user_neighbors, (graph, transitions), graph.partition_count)
+    executor.store.delete_files(transitions.files)
+    return manifest.model_copy(update={"export_files": manifest.export_files + files})
 
 
 def read_node_ids(path: Path) -> pa.Array:

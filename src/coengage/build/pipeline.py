@@ -192,7 +192,7 @@ def _write_outputs(
         if sum(map(plan.get_node_count, NodeType)) >= MIN_EARLY_TRAINING_NODES:
             training = pool.submit(_train_models, executor, RecordInputs(plan, graphs, None), previous_models)
         ranks = executor.run_stage("pagerank", rank_partition, PageRankInputs(plan, graphs), plan.partition_count)
-        parts.export_files += [file for rank in ranks for files in rank.neighbors for file in files]
+        parts.export_files += [file for rank in ranks for files in rank.neighbors for file in files.values()]
         training = training or pool.submit(_train_models, executor, RecordInputs(plan, graphs, ranks), previous_models)
 
         nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]

@@ -8,7 +8,8 @@ from urllib.parse import quote
 
 import click
 
-from coengage.build.export import GraphExport
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
+from coengage.build.export import NEIGHBOR_TABLES, GraphExport, add_item_user_neighbors
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json, print_table
 from coengage.cli.output_location import list_output_names, stage_output
@@ -57,9 +58,13 @@ def _write_tables(
     client: Client, manifest: Manifest, tables: list[str], record_neighbor_count: int, directory: Path
 ) -> None:
     files, file_directory = manifest.export_files, directory.parent / "files"
-    with create_progress() as progress, ThreadPoolExecutor(min(read_core_count(), _MAX_THREADS)) as pool:
+    thread_count = min(read_core_count(), _MAX_THREADS)
+    with create_progress() as progress, ThreadPoolExecutor(thread_count) as pool:
         downloads = pool.map(partial(download_file, client, file_directory), files)
         list(progress.track(downloads, len(files), description="download"))
+        if NEIGHBOR_TABLES.intersection(tables):
+            executor = LocalExecutor(LocalStore(file_directory, "export"), thread_count)
+            manifest = add_item_user_neighbors(executor, manifest)
         export = GraphExport(manifest, file_directory, record_neighbor_count)
         partitions = range(export.partition_count)
         for table in tables:

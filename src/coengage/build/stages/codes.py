@@ -122,9 +122,9 @@ def _embed_partition(
     """Return a partition's nodes and their embeddings."""
     graph = inputs.graph
     nodes = read_columns(store, graph.nodes[node_type][partition], Nodes)
-    neighbors = [read_lists(store, file) for file in graph.ranks[partition].neighbors[node_type]]
+    files, indexes = graph.ranks[partition].neighbors[node_type], graph.plan.get_indexes(node_type, partition)
     features = create_encoder_features(
-        node_type, graph.plan.get_indexes(node_type, partition), nodes.degrees, neighbors
+        graph.plan.config, node_type, indexes, nodes.degrees, lambda target: read_lists(store, files[target])
     )
     return nodes, encode_nodes(encoder, add_node_ids(store, inputs.records, features))
 

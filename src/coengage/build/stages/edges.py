@@ -264,7 +264,7 @@ class PageRankInputs:
 
 
 class PageRankResult(NamedTuple):
-    neighbors: list[list[FileReference]]  # By the sources' and the targets' NodeType.
+    neighbors: list[dict[NodeType, FileReference]]  # By the sources' and the targets' NodeType.
 
 
 def compute_neighbors(store: Store, inputs: PageRankInputs, nodes: SourceNodes, target_type: NodeType) -> NeighborLists:
@@ -274,14 +274,26 @@ def compute_neighbors(store: Store, inputs: PageRankInputs, nodes: SourceNodes, 
     return compute_pagerank(nodes, target_type, operand, user_count, plan.ranking.restart_probability, plan.lists)
 
 
+def read_source_nodes(
+    store: Store, node_type: NodeType, first_index: int, nodes: FileReference, edges: Sequence[FileReference]
+) -> SourceNodes:
+    degrees = _read_degrees(store, nodes)
+    indexes = np.arange(first_index, first_index + len(degrees), dtype=np.uint32)
+    return SourceNodes(node_type, indexes, degrees, [read_lists(store, file) for file in edges])
+
+
 def rank_partition(store: Store, inputs: PageRankInputs, partition: int) -> PageRankResult:
-    result = PageRankResult([[] for _ in NodeType])
+    """Only a custom encoder reads the items' user neighbors. Otherwise an export computes them."""
+    plan, result = inputs.plan, PageRankResult([{} for _ in NodeType])
     for node_type in NodeType:
         graph = inputs.graphs[node_type][partition]
-        degrees, edges = _read_degrees(store, graph.nodes), [read_lists(store, file) for file in graph.edges]
-        nodes = SourceNodes(node_type, inputs.plan.get_indexes(node_type, partition), degrees, edges)
-        for target_type in NodeType:
+        nodes = read_source_nodes(
+            store, node_type, plan.get_first_index(node_type, partition), graph.nodes, graph.edges
+        )
+        for target_type in (
+            NodeType if node_type == NodeType.USER or plan.config.has_custom_encoder else [NodeType.ITEM]
+        ):
             name = get_table_name(node_type, target_type, "neighbors")
             lists = compute_neighbors(store, inputs, nodes, target_type)
-            result.neighbors[node_type].append(write_lists(store, name, partition, lists))
+            result.neighbors[node_type][target_type] = write_lists(store, name, partition, lists)
     return result

@@ -1,7 +1,7 @@
 """The stages that write edge-centric records and train the encoder and the quantizer on them."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import NamedTuple
@@ -34,7 +34,7 @@ from coengage.core.files import FileReference, compute_checksum
 from coengage.core.manifest import ModelFiles
 from coengage.core.row_gather import copy_rows
 from coengage.core.rows import NeighborLists, Rows
-from coengage.graph.lists import truncate_rows
+from coengage.graph.lists import create_empty_lists, truncate_rows
 from coengage.graph.packing import unpack_lists
 from coengage.graph.pagerank import NodeType, SourceNodes
 from coengage.graph.records import (
@@ -97,15 +97,20 @@ def add_node_ids(store: Store, inputs: RecordInputs, features: NodeFeatures) -> 
 
 
 def create_encoder_features(
-    node_type: NodeType, indexes: NDArray[np.uint32], degrees: NDArray[np.uint32], neighbors: Sequence[NeighborLists]
+    config: BuildConfig,
+    node_type: NodeType,
+    indexes: NDArray[np.uint32],
+    degrees: NDArray[np.uint32],
+    read_neighbors: Callable[[NodeType], NeighborLists],
 ) -> NodeFeatures:
-    """Return an encoder's input. `neighbors` holds PageRank lists by the targets' NodeType."""
+    """Return an encoder's input, from the PageRank lists of each target type. The default one reads only items."""
+    user_neighbors = read_neighbors(NodeType.USER) if config.has_custom_encoder else create_empty_lists(len(indexes))
     return NodeFeatures(
         np.full(len(indexes), node_type == NodeType.ITEM),
         indexes,
         degrees,
-        truncate_rows(neighbors[NodeType.ITEM], _ENCODER_ITEM_NEIGHBORS),
-        truncate_rows(neighbors[NodeType.USER], _ENCODER_USER_NEIGHBORS),
+        truncate_rows(read_neighbors(NodeType.ITEM), _ENCODER_ITEM_NEIGHBORS),
+        truncate_rows(user_neighbors, _ENCODER_USER_NEIGHBORS),
     )
 
 
@@ -115,21 +120,16 @@ def _fetch_features(
     def fetch_table(files: Sequence[FileReference]) -> Rows:
         return copy_rows(fetch_rows(store, RowFiles(files), inputs.plan.boundaries[node_type], indexes))
 
-    plan, graphs, ranks = inputs.plan, inputs.graphs, inputs.ranks
-    degrees = fetch_table([graph.degrees for graph in graphs[node_type]]).data.view(np.uint32)
-    # The default encoder reads no user neighbors.
-    targets = list(NodeType) if plan.config.has_custom_encoder else [NodeType.ITEM]
-    empty_lists = NeighborLists(np.zeros(len(indexes) + 1, np.int64), np.empty(0, np.uint32), np.empty(0, np.float32))
-    neighbors = [empty_lists] * len(NodeType)
-    if ranks is None:
-        edges = [unpack_lists(fetch_table([graph.edges[target] for graph in graphs[node_type]])) for target in NodeType]
-        nodes = SourceNodes(node_type, indexes, degrees, edges)
-        for target in targets:
-            neighbors[target] = compute_neighbors(store, inputs.pagerank, nodes, target)
-    else:
-        for target in targets:
-            neighbors[target] = unpack_lists(fetch_table([result.neighbors[node_type][target] for result in ranks]))
-    return create_encoder_features(node_type, indexes, degrees, neighbors)
+    def fetch_neighbors(target: NodeType) -> NeighborLists:
+        return unpack_lists(fetch_table([result.neighbors[node_type][target] for result in inputs.ranks or ()]))
+
+    config, graphs = inputs.plan.config, inputs.graphs[node_type]
+    degrees = fetch_table([graph.degrees for graph in graphs]).data.view(np.uint32)
+    if inputs.ranks is not None:
+        return create_encoder_features(config, node_type, indexes, degrees, fetch_neighbors)
+    edges = [unpack_lists(fetch_table([graph.edges[target] for graph in graphs])) for target in NodeType]
+    read_neighbors = partial(compute_neighbors, store, inputs.pagerank, SourceNodes(node_type, indexes, degrees, edges))
+    return create_encoder_features(config, node_type, indexes, degrees, read_neighbors)
 
 
 def write_records(store: Store, inputs: RecordInputs, task: int) -> FileReference:
