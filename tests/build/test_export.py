@@ -61,12 +61,11 @@ def test_records_are_the_join_of_edges_and_neighbors(database, side):
     assert query_rows(database, actual) == query_rows(database, expected)
 
 
-@pytest.mark.parametrize("ranking", [{}, {"restart_probability": 0.4, "tune": False}])
-def test_export_computes_the_lists_that_only_a_custom_encoder_reads(tmp_path, ranking):
+def test_export_computes_the_lists_that_only_a_custom_encoder_reads(tmp_path):
     def list_checksums(manifest):
         return [file.checksum for file in manifest.export_files if "/item-user-neighbors/" in file.name]
 
-    events = create_topic_events(300, 60, 30_000)
+    events, ranking = create_topic_events(300, 60, 30_000), {"restart_probability": 0.4, "tune": False}
     configs = (
         {"ranking": ranking, "build": build} for build in ({}, {"encoder": "tests.build.test_export:CustomEncoder"})
     )

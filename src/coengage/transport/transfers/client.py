@@ -100,10 +100,11 @@ class TransferClient:
 
     async def _run_request(self, address: str, meter: Meter, run: Callable[[Connection], Result]) -> Result:
         def connect_and_run(connection: Connection) -> Result:
-            host, _, port = address.rpartition(":")
-            connection.connect(self._transport, host, int(port) + PORT_OFFSET)
+            connection.connect(self._transport, host, port)
             return run(connection)
 
+        host, _, file_port = address.rpartition(":")
+        port = int(file_port) + PORT_OFFSET
         try:
             while idle_connections := self._idle_connections[address]:
                 try:
@@ -118,7 +119,7 @@ class TransferClient:
         except (CopyError, CorruptFileError) as error:
             raise CopyError(f"worker {address}: {error}") from error
         except OSError as error:
-            raise PeerError(f"transfer port of worker {address}: {error}") from error
+            raise PeerError(f"transfer port {host}:{port}: {error}") from error
 
     async def _run_in_thread(
         self, address: str, connection: Connection, meter: Meter, run: Callable[[Connection], Result]
