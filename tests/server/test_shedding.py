@@ -27,6 +27,7 @@ OTHER_TARGET = "/v1/similar-items?item_id=unknown"
 
 @pytest.fixture
 async def server(tmp_path, monkeypatch):
+    monkeypatch.setattr("coengage.roles.server.batching.batcher.MAX_BATCH_SIZE", 4)
     monkeypatch.setattr("coengage.roles.server.runtime.admission.BURST_SECONDS", 0)
     monkeypatch.setattr("coengage.roles.server.runtime.admission.AdmissionRule.capacity", 4)
     async with start_local_server(tmp_path) as server:

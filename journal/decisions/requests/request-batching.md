@@ -53,6 +53,8 @@ is avoided, and its reply is used, which marks the response as degraded, only if
 
 ## Overload
 
+[A later design](overload.md) replaced this one, and [another](slow-replicas.md) the choice of a replica.
+
 A backlog may last 100 ms. After that, the oldest requests beyond one batch get 503, until none has for a second.
 Without that second, the queue would refill after every drain.
 

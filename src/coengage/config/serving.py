@@ -38,7 +38,7 @@ class ServingConfig(Section):
     max_batch_delay: Duration = 0.016
     """The longest time that a request waits for others to share its batch. Only a busy process waits."""
     max_connections: int = Field(default=10_000, ge=1)
-    """Client connections per request process. Further connections get 503."""
+    """Client connections per request process. A further one evicts the longest idle one, or else gets 503."""
     idle_timeout: Duration = 75.0
     """How long a connection without requests stays open. It must exceed a load balancer's keep-alive timeout."""
     client_timeout: Duration = 10.0
