@@ -54,7 +54,7 @@ def regroup_files(manifest, directory, shard_count):
         shard_files[shard // step] += files
     for file in manifest.common_files:
         if "cluster_shape" in (arrays := map_arrays(directory / file.name)):
-            arrays |= {name: arrays[name][::step] for name in ("user_boundaries", "item_boundaries")}
+            arrays["user_boundaries"] = arrays["user_boundaries"][::step]
             file = write_file(directory, f"common-{shard_count}", arrays)
         common_files.append(file)
     return manifest.model_copy(update={"shard_files": shard_files, "common_files": common_files})

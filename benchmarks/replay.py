@@ -45,7 +45,8 @@ def tune_on_version(split):
 
 def print_replay(split, ranking, with_baselines, with_one_build=False):
     config, start_time = parse_config({"ranking": ranking}), time.process_time()
-    results, ranking = replay_engine(split, config, {"fused": ALL_SOURCES})
+    results, manifest = replay_engine(split, config, {"fused": ALL_SOURCES})
+    ranking = manifest.ranking.model_copy(update={"tune": False})
     values = ranking.model_dump(exclude_defaults=True) | {"fusion": ranking.fusion is not None}
     print(f"  {time.process_time() - start_time:.0f} CPU-s, {values}")
     if with_one_build:

@@ -14,8 +14,7 @@ run_module benchmarks.serving --nodes 1000000 --rate 100000
 untuned=(--set ranking.tune=false --set ranking.item_queue_weight=0)
 run_module benchmarks.serving "${untuned[@]}" --rate 160000
 run_module benchmarks.serving "${untuned[@]}" --rate 160000 --shards 1 --processes 8
-run_module benchmarks.serving "${untuned[@]}" --rate 160000 --shards 16 --set serving.replicated_memory=2000000000
-run_module benchmarks.serving "${untuned[@]}" --rate={50000,100000} --set serving.replicated_memory=180000000
+run_module benchmarks.serving "${untuned[@]}" --rate 160000 --shards 16
 run_module benchmarks.request_styles --directory "$directory/styles"
 run_module benchmarks.request_styles --directory "$directory/styles" --tls --style get --style get
 run_module benchmarks.client

@@ -1,5 +1,6 @@
 import json
 import math
+import re
 from collections import Counter
 
 import numpy as np
@@ -118,3 +119,13 @@ def test_generated_log_is_replayed_through_the_cli(tmp_path):
     mean, low, high = report["differences"][other_name]["recall@20"]
     assert mean == pytest.approx(methods[other_name]["recall@20"] - methods["fused"]["recall@20"])
     assert low < mean < high < 0
+    assert report["replicated_list_share"] == 1
+
+
+def test_evaluation_prunes_the_item_lists_to_replicated_memory(tmp_path):
+    log, config_path = tmp_path / "log", tmp_path / "pruned.toml"
+    config_path.write_text('[ranking]\ntune = false\n[serving]\nreplicated_memory = "400kB"')
+    run_cli("generate", "--output-directory", log, "--nodes", 2000).check_returncode()
+    result = run_cli("evaluate", "--replay", log, "--builds", 1, "--max-queries", 200, "--config", config_path)
+    assert 0 < float(re.search(r"replicated_memory keeps ([\d.]+)%", result.stdout)[1]) < 50
+    assert "ignores" not in result.stderr

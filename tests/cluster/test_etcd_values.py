@@ -5,6 +5,7 @@ import base64
 import contextlib
 import random
 import zlib
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -107,6 +108,16 @@ async def test_manifest_may_exceed_the_gateways_response_limit(etcd):
     assert await read_manifest(etcd, "build") == manifest
     serving_manifest = await read_manifest(etcd, "build", with_export_files=False)
     assert (serving_manifest.shard_files, serving_manifest.export_files) == (manifest.shard_files, [])
+
+
+async def test_every_server_gets_the_item_files_that_release_0_5_1_sharded(etcd):
+    path = Path(__file__).parents[1] / "retrieval/serving_files_v6/sharded/manifest.json"
+    stored = Manifest.model_validate_json(path.read_text())
+    for put in encode_manifest(stored):
+        await etcd.put(put.key, put.value)
+    manifest = await read_manifest(etcd, stored.build_id)
+    assert set(manifest.serving_files) == {file for file in stored.serving_files if "hot-lists" not in file.name}
+    assert all("/user-" in file.name for files in manifest.shard_files for file in files)
 
 
 async def test_manifest_of_an_earlier_release_holds_its_export_files(etcd):

@@ -25,6 +25,16 @@ def test_live_neighbors_follow_those_of_the_graph(deploy):
     assert get_similar_items(deployment, "other-seed") == [*expected, "new"]
 
 
+def test_live_neighbors_precede_the_last_items_of_the_hop(deploy):
+    graph = create_catalog_graph()
+    graph.item_lists["other-seed"], graph.pruned_shares["other-seed"] = {"seed": 1}, 0.5
+    deployment = deploy(graph)
+    extended = get_similar_items(deployment, "other-seed")
+    assert extended[0] == "seed" and set(extended[1:]) == set(graph.item_lists["seed"])
+    deployment.send_events([("user-1", item_id) for item_id in ("other-seed", extended[-1])])
+    assert get_similar_items(deployment, "other-seed") == [*extended[:160], extended[-1], *extended[160:-1]]
+
+
 def test_events_that_the_version_has_read_fill_the_queues_again(deploy):
     graph = Graph(["tent", "stove"], {"ana": [("stove", 1, NOW_MS - 1000), ("tent", 1, NOW_MS - 9000)]})
     deployment = deploy(graph, log_offset=5)

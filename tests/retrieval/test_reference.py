@@ -6,6 +6,7 @@ from hypothesis import Phase, example, given, settings
 from hypothesis import strategies as st
 
 from coengage.config.ranking import RankingConfig
+from coengage.index import lists
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.options import parse_options
 from coengage.retrieval.requests import Request
@@ -164,6 +165,16 @@ def test_filtered_responses_match_reference_while_attributes_change(tmp_path_fac
             item_id = generator.choice(graph.items).encode()
             expected = reference.attributes.apply_options(limited, engine.find_similar_items(item_id, 1000).ids)
             assert engine.find_similar_items(item_id, 20, **fields).ids == expected[:20]
+
+
+@pytest.mark.parametrize("index_bits", [26, 29, 31, 32])
+def test_responses_match_reference_with_the_list_codings_of_large_graphs(tmp_path, monkeypatch, index_bits):
+    monkeypatch.setattr(lists, "MIN_INDEX_BITS", index_bits)
+    manifest = write_graph(graph := generate_graph(index_bits), tmp_path)
+    engine, reference = LocalEngine(manifest, tmp_path), ReferenceEngine(manifest, tmp_path)
+    _, now_ms, requests = next(iter(generate_traffic(graph, index_bits, 0)))
+    for request, body in zip(requests, engine.recommend(requests, now_ms), strict=True):
+        reference.check_response(request, body, now_ms)
 
 
 @pytest.mark.parametrize("shard_count", [2, 3, 16, 40])

@@ -16,8 +16,8 @@ from coengage.cli.output import create_progress, print_json, print_table
 from coengage.cli.read_options import pass_read_options, print_columns, print_skipped_rows
 from coengage.config import Config, load_config
 from coengage.config.events import list_engagement_types
-from coengage.config.ranking import RankingConfig
 from coengage.config.usage import describe_unused_settings
+from coengage.core.manifest import Manifest
 from coengage.evaluation.fixed_split import Report, Split, evaluate_rankers
 from coengage.evaluation.metrics import Metrics
 from coengage.evaluation.rankers import FUSED, METHOD_SOURCES, EngineRanker, PopularityRanker
@@ -39,19 +39,19 @@ _SPLIT_QUERY_COUNT = 100_000
 _REPLAY_QUERY_COUNT = 20_000
 
 
-def _evaluate_split(split: Split, config: Config, max_query_count: int) -> tuple[Report, RankingConfig]:
+def _evaluate_split(split: Split, config: Config, max_query_count: int) -> tuple[Report, Manifest]:
     with tempfile.TemporaryDirectory(prefix="coengage-") as directory, create_progress() as progress:
         task = progress.add_task(f"building from {len(split.train):,} events", total=None)
         with compile_in_background():
             manifest = build_locally(split.train, config, Path(directory))
         progress.update(task, description="ranking")
         ranker = EngineRanker(LocalEngine(manifest, Path(directory)))
-        return evaluate_rankers(split, [ranker, PopularityRanker(split.train)], max_query_count), manifest.ranking
+        return evaluate_rankers(split, [ranker, PopularityRanker(split.train)], max_query_count), manifest
 
 
 def _evaluate_replay(
     split: ReplaySplit, config: Config, other_configs: Mapping[Path, Config]
-) -> tuple[ReplayReport, RankingConfig]:
+) -> tuple[ReplayReport, Manifest]:
     with create_progress() as progress, compile_in_background():
         task = progress.add_task("running the baselines", total=None)
         baseline_results = replay_baselines(split)
@@ -59,10 +59,10 @@ def _evaluate_replay(
         def show_build(event_count: int) -> None:
             progress.update(task, description=f"building from {event_count:,} events, and replaying")
 
-        results, ranking = replay_engine(split, config, METHOD_SOURCES, show_build)
+        results, manifest = replay_engine(split, config, METHOD_SOURCES, show_build)
         for path, other_config in other_configs.items():
             results |= replay_engine(split, other_config, {f"{FUSED}:{path}": ALL_SOURCES}, show_build)[0]
-    return summarize_replay(split, results | baseline_results), ranking
+    return summarize_replay(split, results | baseline_results), manifest
 
 
 def _print_methods(methods: Mapping[str, Metrics]) -> None:
@@ -154,12 +154,14 @@ def command(
         raise click.UsageError("pass either --train and --test, or --replay")
     print_columns(read_report.columns)
     print_skipped_rows(read_report.skipped_counts)
-    report, ranking = (
+    report, manifest = (
         _evaluate_split(split, config, max_queries or _SPLIT_QUERY_COUNT)
         if isinstance(split, Split)
         else _evaluate_replay(split, config, other_configs)
     )
     if as_json:
-        print_json(report._asdict() | {"ranking": ranking.model_dump(mode="json")})
+        print_json(report._asdict() | manifest.model_dump(mode="json", include={"ranking", "replicated_list_share"}))
     else:
         _print_report(report)
+        if (list_share := manifest.replicated_list_share) != 1:
+            click.echo(f"serving.replicated_memory keeps {list_share:.1%} of the item lists' entries.")

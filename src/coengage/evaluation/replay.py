@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from coengage.build.local_build import build_locally
 from coengage.config import Config
 from coengage.config.base import parse_duration
-from coengage.config.ranking import RankingConfig
 from coengage.core.errors import InvalidInputError
+from coengage.core.manifest import Manifest
 from coengage.core.ranking_metrics import CUTOFFS, ItemLists, compute_head_share
 from coengage.core.rows import compute_offsets
 from coengage.evaluation.baselines import Baselines
@@ -72,8 +72,8 @@ def create_replay_split(events: pa.Table, train_share: float, build_count: int, 
 
 def replay_engine(
     split: ReplaySplit, config: Config, sources: Mapping[str, int], on_build: Callable[[int], object] = lambda _: None
-) -> tuple[Results, RankingConfig]:
-    """Return the results of each mask of `sources`, and the ranking that the first build tunes and the others keep.
+) -> tuple[Results, Manifest]:
+    """Return the results of each mask of `sources`, and the last manifest. All builds keep the first one's ranking.
 
     `on_build` receives the event count of each build before it starts.
     """
@@ -87,7 +87,7 @@ def replay_engine(
             for name, result in zip(sources, replay.rank_queries(rows, variants, CANDIDATE_COUNT), strict=True):
                 parts[name].append(result.items)
         config = config.model_copy(update={"ranking": manifest.ranking.model_copy(update={"tune": False})})
-    return {name: np.concatenate(items) for name, items in parts.items()}, config.ranking
+    return {name: np.concatenate(items) for name, items in parts.items()}, manifest
 
 
 def replay_baselines(split: ReplaySplit) -> Results:

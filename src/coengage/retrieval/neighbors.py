@@ -21,6 +21,8 @@ from coengage.retrieval.shard import Shard, WeightedIndexes, read_bits
 
 # Keeps the correction from favoring items with a few users. See journal/decisions/ranking/similar-items.md.
 _DEGREE_SHRINKAGE = 50.0
+# The hop extends a list to this length before the item's queue, whose new items are better than its further ones.
+_EXTENDED_LENGTH = 160
 
 
 def check_neighbor_request(node_id: bytes, count: int) -> None:
@@ -69,6 +71,15 @@ def extend_list(shard: Shard, item: int, item_list: DecodedList) -> WeightedInde
     return keys[keys != item], np.bincount(rows, np.concatenate(terms))[keys != item]
 
 
+def _append_lighter_items(
+    first: WeightedIndexes, keys: NDArray[np.uint32], shares: NDArray[np.float64]
+) -> WeightedIndexes:
+    """Append those of `keys` that `first` lacks, with their `shares` of its lowest weight."""
+    first_keys, weights = first
+    is_added = ~np.isin(keys, first_keys)
+    return np.append(first_keys, keys[is_added]), np.append(weights, shares[is_added] * weights.min(initial=1))
+
+
 def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Neighbors:
     """Return the item's list, and then the other items of its queue. `options` are fields of a Request.
 
@@ -77,17 +88,19 @@ def find_similar_items(shard: Shard, item_id: bytes, count: int = DEFAULT_COUNT,
     check_attribute_names(shard.live.attributes, Request(**options))
     check_neighbor_request(item_id, count)
     index, live = shard.find_nodes(ITEM_IDS, Rows.from_buffers([item_id]))["index"], shard.live
-    keys, weights = index[:0], np.zeros(0)
+    keys, weights, length = index[:0], np.zeros(0), 0
     if index[0] != NO_INDEX:
         if read_bits(live.items.orphaned.values, index)[0]:
             return Neighbors([], [])
         (item_list,) = shard.read_lists(ITEM_LISTS, index)
         keys, weights = extend_list(shard, index[0], item_list)
         weights = _correct_popularity(weights, shard.read_degrees(keys), shard.manifest.ranking)
+        length = max(len(item_list.indexes), _EXTENDED_LENGTH)
+    head, tail = np.split(np.argsort(-weights, kind="stable"), [length])
     is_new = index[0] == NO_INDEX
-    live_keys, shares = read_new_item_queue(live, item_id) if is_new else _read_item_queue(live, int(index[0]))
-    is_added = ~np.isin(live_keys, keys)
-    keys, weights = np.append(keys, live_keys[is_added]), np.append(weights, shares[is_added] * weights.min(initial=1))
+    queue = read_new_item_queue(live, item_id) if is_new else _read_item_queue(live, int(index[0]))
+    leading_items = _append_lighter_items((keys[head], weights[head]), *queue)
+    keys, weights = _append_lighter_items(leading_items, keys[tail], weights[tail] / weights[head].min(initial=1))
     order = np.argsort(-weights, kind="stable")
     rows = order[~shard.find_blocked(keys[order])]
     rows = rows[find_permitted_rows(live.attributes, Request(**options), keys[rows])[:count]]

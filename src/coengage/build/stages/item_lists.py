@@ -23,7 +23,7 @@ from coengage.index.encoders import encode_item_lists
 from coengage.index.lists import WORD_SIZE, get_table_size
 
 RATE_EXPONENT = 0.75
-FLOOR_LENGTH = 2
+FLOOR_LENGTH = 1
 # A utility's level is the exponent and the first 5 mantissa bits of its float32, from 2**-16 to 2**16.
 _LEVEL_SHIFT, _MIN_LEVEL, _LEVEL_COUNT = 18, (127 - 16) << 5, 32 << 5
 _MAX_FILE_OVERHEAD = 512  # Bytes of a file's header, small arrays and alignment.

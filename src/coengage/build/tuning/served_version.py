@@ -75,7 +75,7 @@ def _open_as_one_shard(store: Store, version: Manifest) -> tuple[Manifest, Path]
     directory, files = store.download_files(version.serving_files), []
     for file in version.serving_files:
         if version.shard_count > 1 and "user_boundaries" in (arrays := store.read_arrays(file)):
-            boundaries = {name: arrays[name][[0, -1]] for name in ("user_boundaries", "item_boundaries")}
+            boundaries = {"user_boundaries": arrays["user_boundaries"][[0, -1]]}
             files.append(store.write_arrays("tuning-common", {**arrays, **boundaries}))
         else:
             files.append(file)

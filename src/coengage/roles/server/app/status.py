@@ -51,7 +51,7 @@ class Status(Struct, kw_only=True):
         int | None, Meta(description="The most bytes of the version that every server holds.")
     ] = None
     replicated_list_share: Annotated[
-        float | None, Meta(description="The share of the item lists' bytes that every server holds.")
+        float | None, Meta(description="The share of the item lists' entries that pruning keeps.")
     ] = None
     memory: Annotated[VersionMemory | None, Meta(description="The bytes of the version on a server.")] = None
     shard_count: int | None = None
