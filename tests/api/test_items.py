@@ -108,6 +108,19 @@ def test_servers_keep_attributes_across_versions_and_restarts(cluster):
     wait_for_items("sku-2-1", "sku-3-1")
 
 
+def test_build_puts_attributes_into_the_version_and_releases_unused_names(cluster):
+    client = Client(cluster.url, timeout=60)
+    client.upsert_items([{"item_id": item_id, "Colour": "red", "shape": "round"} for item_id in ("sku-1-1", "ball")])
+    client.upsert_items([{"item_id": item_id, "Colour": None} for item_id in ("sku-1-1", "ball")])
+    with pytest.raises(InvalidInputError, match="differ only in case"):
+        client.upsert_items({"item_id": "ball", "colour": "red"})
+    client.build()
+    assert list(cluster.data_directory.rglob("attribute-cells/*"))
+    assert set(client.recommend("unknown", filter={"shape": "round"}).items) == {"sku-1-1", "ball"}
+    client.upsert_items({"item_id": "ball", "colour": "red"})
+    wait_until(lambda: client.recommend("unknown", filter={"colour": "red"}).items == ["ball"], "the upsert")
+
+
 def test_saved_recommender_keeps_attributes_and_hides(tmp_path):
     items = [{"item_id": item_id, "kind": "rare"} for item_id in ("sku-1-1", "sku-2-1", "sku-3-1")]
     recommender = Recommender.fit(generate_group_events(), CONFIG, items=items)

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from coengage.core.clock import read_clock
-from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.errors import InvalidEventError, InvalidInputError, UnavailableError
 from coengage.core.results import Item
 from coengage.events.attributes import MAX_ATTRIBUTE_COUNT
 from coengage.events.item_decoding import decode_items
@@ -41,13 +41,13 @@ async def upsert_random_items(log, expected_values, generator, row_count):
 
 
 class Replica:
-    def __init__(self, log):
-        self._log, self._tail, self._values = log, AttributeTail(log.reader), {}
+    def __init__(self, log, offset=0, values=()):
+        """A version has the `values` up to `offset`."""
+        self._log, self._tail, self._values = log, AttributeTail(log.reader, offset), dict(values)
 
     async def read_values(self, is_interrupted=False):
-        async def apply_rows(rows, is_older):
-            values = {(row["item_id"], row["attribute"]): row["values"] for row in rows.to_pylist()}
-            self._values = values | self._values if is_older else self._values | values
+        async def apply_rows(rows):
+            self._values |= {(row["item_id"], row["attribute"]): row["values"] for row in rows.to_pylist()}
             if is_interrupted:
                 raise UnavailableError("injected failure")
 
@@ -61,12 +61,13 @@ async def test_tails_and_replays_see_the_last_values_and_merges_bound_the_log(lo
     monkeypatch.setattr(reader_module, "_GROUP_BYTES", 20_000)
     expected_values, generator, replica = {}, random.Random(0), Replica(log)
     for _ in range(20):
+        version = Replica(log, (await read_catalog(log.etcd)).revision, expected_values)
         await upsert_random_items(log, expected_values, generator, 5)
         assert await replica.read_values() == expected_values
         await upsert_random_items(log, expected_values, generator, 800)
         for _ in range(2):
             await log.compact_log()
-        assert await Replica(log).read_values() == expected_values
+        assert await Replica(log).read_values() == await version.read_values() == expected_values
     assert await replica.read_values() == expected_values
     catalog = None
     while catalog != (catalog := (await read_catalog(log.etcd)).segments):
@@ -136,7 +137,7 @@ async def test_concurrent_writers_share_the_limit_of_names(log):
             for prefix, writer in (("a", log.writer), ("b", other_writer))
         ]
         results = await asyncio.gather(*writes, return_exceptions=True)
-    assert set(map(type, results)) == {int, InvalidInputError}
+    assert set(map(type, results)) == {int, InvalidEventError}
     assert len(await Replica(log).read_values()) == 20
 
 
@@ -157,7 +158,7 @@ async def test_failed_upsert_and_removal_use_no_name(log, monkeypatch):
 
 async def test_batch_with_too_many_names_fails_no_other_batch_of_its_commit(log):
     writes = [upsert_items(log.writer, create_wide_item(*arguments)) for arguments in (("a", 20), ("b", 20), ("c", 12))]
-    assert list(map(type, await asyncio.gather(*writes, return_exceptions=True))) == [int, InvalidInputError, int]
+    assert list(map(type, await asyncio.gather(*writes, return_exceptions=True))) == [int, InvalidEventError, int]
 
 
 async def test_build_releases_only_names_without_values_at_its_cut_and_since(log):

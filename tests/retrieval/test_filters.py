@@ -7,8 +7,8 @@ import pytest
 
 from coengage.config import parse_config
 from coengage.core.errors import InvalidInputError
+from coengage.index.attributes.columns import MAX_MEMBER_COUNT
 from coengage.live.writer import LiveWriter
-from coengage.retrieval.attributes.members import MAX_MEMBER_COUNT
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.options import parse_options, parse_scenarios
 from coengage.retrieval.requests import Request

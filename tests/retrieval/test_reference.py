@@ -10,6 +10,7 @@ from coengage.index import lists
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.options import parse_options
 from coengage.retrieval.requests import Request
+from tests.support.attribute_columns import add_attribute_columns
 from tests.support.attribute_reference import create_attributes
 from tests.support.fusion_reference import create_random_network
 from tests.support.live_events import NOW_MS, create_events, create_hides
@@ -195,3 +196,22 @@ def test_responses_do_not_depend_on_the_shard_count(tmp_path, shard_count):
     for item_id, user_id in zip(graph.items, graph.histories, strict=False):
         assert sharded.find_similar_items(item_id.encode(), 20) == single.find_similar_items(item_id.encode(), 20)
         assert sharded.find_similar_users(user_id.encode(), 20) == single.find_similar_users(user_id.encode(), 20)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_filtered_responses_match_reference_with_built_attributes(tmp_path, seed):
+    graph, generator = generate_graph(seed), random.Random(seed)
+    manifest = write_graph(graph, tmp_path, ranking=RankingConfig(entry_budget=256))
+    attributes = generate_attributes(generator, generator.sample(graph.items + NEW_ITEMS, 720))
+    engine = LocalEngine(add_attribute_columns(manifest, tmp_path, [attributes]), tmp_path)
+    reference = ReferenceEngine(manifest, tmp_path)
+    reference.apply_attributes(attributes)
+    for events, now_ms, requests in generate_traffic(graph, seed, 300):
+        attributes = generate_attributes(generator, generator.sample(graph.items + NEW_ITEMS, 100))
+        for target in (engine, reference):
+            target.apply_attributes(attributes)
+            target.apply_events(events, now_ms)
+        for base in [*map(Request, requests[1:4]), *requests[-4:]]:
+            options = {"filter": generate_filter(generator), "exclude_filter": generate_filter(generator)}
+            request = base._replace(**parse_options(options, {}))
+            reference.check_response(request, engine.recommend([request], now_ms)[0], now_ms)

@@ -15,6 +15,7 @@ from coengage.retrieval.shard import Shard
 from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.versions import build_requests
 from tests.server.test_live_feed import GRAPH, SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
+from tests.support.attribute_columns import add_attribute_columns
 from tests.support.attribute_reference import create_attributes
 from tests.support.live_events import NOW_MS, create_hides
 from tests.support.serving_files import write_graph
@@ -60,6 +61,18 @@ async def test_hides_in_a_full_state_take_no_more_memory_and_all_apply(cluster):
     assert (response["items"], response["pool_degraded"]) == (["shown"], True)
     assert "the live state fills its memory" in ";".join(server.feed.list_degradations())
     assert not await requests_build(server)  # The next version would hold the same IDs.
+
+
+@pytest.mark.parametrize("free_bytes", [8 * MIB, 128 * MIB])
+async def test_registered_items_of_a_version_stay_within_its_memory(cluster, tmp_path, free_bytes):
+    table = create_attributes({item_id: {"category": ["camping"]} for item_id in create_long_ids(0, 100_000)})
+    cluster.manifest = add_attribute_columns(cluster.manifest, tmp_path, [table])
+    cluster.version_limit = estimate_version_bytes(cluster.manifest, 1) + free_bytes
+    server = await cluster.start_server(1)
+    await server.apply_log([], 1)
+    response = server.recommend(SECOND_SHARD_USERS[0], filter=[b"category:camping"])
+    assert (len(response["items"]), response["pool_degraded"]) == (200, free_bytes < 128 * MIB)
+    assert server.feed.budget.get_free_bytes() > 0
 
 
 async def test_dropped_upsert_sets_the_flag(cluster):

@@ -27,12 +27,10 @@ def group_terms(terms):
 class ReferenceAttributes:
     def __init__(self):
         self.values = defaultdict(dict)  # By attribute and item.
-        self.used_values = set()
 
     def apply_attributes(self, table):
         for row in table.to_pylist():
             self.values[row["attribute"]][row["item_id"]] = set(row["values"])
-            self.used_values.update((row["attribute"], value) for value in row["values"])
 
     def list_members(self, name, values):
         return {item_id for item_id, own_values in self.values[name].items() if not own_values.isdisjoint(values)}
@@ -46,7 +44,7 @@ class ReferenceAttributes:
     def list_narrowest_members(self, request):
         """Return the items of each value of the clause in `filter` with the fewest."""
         clauses = [
-            [self.list_members(name, [value]) for value in values if (name, value) in self.used_values]
+            [members for value in values if (members := self.list_members(name, [value]))]
             for name, values in group_terms(request.filter).items()
         ]
         return min(clauses, key=lambda clause: sum(map(len, clause)), default=[])

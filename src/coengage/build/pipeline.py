@@ -8,6 +8,7 @@ from dataclasses import replace
 from threadpoolctl import threadpool_limits
 
 from coengage.build.aggregate_merger import merge_source
+from coengage.build.attribute_columns import build_attribute_columns
 from coengage.build.executor import Executor, RowFiles
 from coengage.build.index_assignment import assign_bounded_indexes, select_events
 from coengage.build.manifest_parts import ManifestParts
@@ -56,6 +57,7 @@ from coengage.config import Config
 from coengage.config.events import get_weight_unit, list_engagement_types
 from coengage.config.ranking import StoredRanking
 from coengage.core.aggregates import StoredAggregates
+from coengage.core.attribute_records import AttributeRecords
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.manifest import Manifest, ModelFiles, VersionMemory
 from coengage.core.slots import SLOT_COUNT
@@ -235,6 +237,7 @@ def build_graph(
     shard_count: int,
     budget_scale: float = 1.0,
     version_memory: int | None = None,
+    attribute_records: AttributeRecords | None = None,
     previous: Manifest | None = None,
     server_addresses: tuple[str, ...] = (),
     holdout_cache: HoldoutCache | None = None,
@@ -261,6 +264,7 @@ def build_graph(
     plan = indexed.plan
     ignored_event_counts = sum((Counter(result.ignored_event_counts) for result in indexed.aggregates), Counter[str]())
     ignored_event_counts |= Counter(aggregates.evicted_type_counts)
+    attributes = build_attribute_columns(executor, attribute_records, log_offset, plan, indexed.indexes, version_memory)
     header = Manifest(
         serving_format_version=FORMAT_VERSION,
         build_id=build_id,
@@ -280,6 +284,8 @@ def build_graph(
         event_budget=event_budget,
         is_budget_binding=select_events(aggregates, config, event_budget).limit != EventLimit(),
         retained_events=combine_retained_events(indexed.aggregates),
+        attribute_offset=attributes.offset,
+        attribute_names=list(attributes.names),
         common_files=[],
         shard_files=[[] for _ in range(shard_count)],
         export_files=[],
@@ -287,6 +293,8 @@ def build_graph(
     table_bytes = estimate_table_bytes(header.user_count, header.item_count, shard_count)
     file_memory = None if version_memory is None else max(version_memory - table_bytes, 0)
     parts = ManifestParts(header, file_memory, on_partial_manifest)
+    if attributes.files:
+        parts.add_serving_files("attributes", common=attributes.files)
     with threadpool_limits(1), ThreadPoolExecutor(1) as pool:  # A stage that ends must not lift the BLAS limit.
         replay = pool.submit(tuning_plan.finish)
         _write_outputs(executor, indexed, parts, previous.models if previous else None, server_addresses)

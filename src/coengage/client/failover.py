@@ -74,7 +74,8 @@ def create_error(response: Response, url: str) -> CoengageError:
     elif response.status == AuthenticationError.status:
         error = AuthenticationError(f"missing or unknown API key; set {describe_option('api_key')} or COENGAGE_API_KEY")
     elif problem.get("type") == InvalidEventError.problem_type:
-        error = InvalidEventError(problem.get("row"), problem.get("field"), detail.partition(": ")[2])
+        row, field = problem.get("row"), problem.get("field")
+        error = InvalidEventError(row, field, detail if row is None and not field else detail.partition(": ")[2])
     elif problem.get("type") == NoFileHolderError.problem_type:
         error = NoFileHolderError(detail)
     else:

@@ -104,6 +104,8 @@ class Manifest(BaseModel, frozen=True):
     is_budget_binding: bool = False
     retained_events: dict[str, RetainedEvents] = {}  # By type.
     quality: GraphQuality = GraphQuality()
+    attribute_offset: int = 0  # The files have the attribute records up to it: `log_offset`, or 0 if they have none.
+    attribute_names: list[str] = []  # Those with a value at `attribute_offset`.
     common_files: list[FileReference]  # Loaded by every server.
     shard_files: list[list[FileReference]]
     export_files: list[FileReference]  # Read only by `coengage export`.

@@ -7,6 +7,8 @@ import numpy as np
 from coengage.core.errors import CorruptFileError
 from coengage.core.manifest import Manifest
 from coengage.core.slots import SLOT_COUNT, get_shard_slots
+from coengage.index.attributes.columns import AttributeFiles
+from coengage.index.attributes.validation import check_attribute_files
 from coengage.index.formats import (
     CLUSTER_BITS,
     CLUSTER_LISTS,
@@ -41,6 +43,7 @@ def validate_shard(manifest: Manifest, shard: int, files_path: Path) -> None:
     try:
         files = ShardFiles(manifest, shard, files_path)
         _check_common(files, manifest)
+        check_attribute_files(AttributeFiles(files.files), files.item_count)
         for table in range(len(TABLE_NAMES)):
             _check_table(files, table, manifest, shard)
     except (LookupError, ValueError) as error:

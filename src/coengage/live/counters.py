@@ -22,8 +22,9 @@ from coengage.jit.float_lanes import (
     multiply_lanes_add,
 )
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
+from coengage.jit.lane_gather import gather_lanes
 from coengage.jit.quarter_vectors import load_quarter, store_quarter
-from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt32, get_field_offset
+from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt32, get_field_offset, get_size
 from coengage.jit.vectors import (
     LANE_COUNT,
     fill_lanes,
@@ -80,7 +81,8 @@ class Counters(Struct):
     needs_refill: Bytes  # By bucket: whether another item may have a higher count than a leader.
 
 
-_FIRST_LOG_COUNT = get_field_offset(ItemCounter, "first_log_count") // 4
+_USER_COUNT, _FIRST_LOG_COUNT = (get_field_offset(ItemCounter, name) // 4 for name in ("user_count", "first_log_count"))
+_COUNTER_WORD_COUNT = get_size(ItemCounter) // 4
 
 
 @compile_inline
@@ -92,6 +94,21 @@ def get_counter(counters: Counters, key: int) -> ItemCounter:
 @compile_inline
 def get_log_counts(counters: Counters, key: int) -> Array[Int32]:
     return as_int32(counters.items[key & (len(counters.items) - 1) :])[_FIRST_LOG_COUNT:]
+
+
+@compile_inline
+def gather_log_counts(counters: Counters, keys: Any, lanes: int, min_user_count: int) -> tuple[Any, Any, Any, Any]:
+    """Return a vector per half-life for the vector `keys`. It has 0 for an item with fewer users, or no counter."""
+    words, indexes = as_int32(counters.items), (keys & (len(counters.items) - 1)) * _COUNTER_WORD_COUNT
+    lanes &= gather_lanes(words, 0, indexes, lanes) == keys
+    if min_user_count > 1:
+        lanes &= gather_lanes(words, _USER_COUNT, indexes, lanes) >= min_user_count
+    return (
+        gather_lanes(words, _FIRST_LOG_COUNT, indexes, lanes),
+        gather_lanes(words, _FIRST_LOG_COUNT + 1, indexes, lanes),
+        gather_lanes(words, _FIRST_LOG_COUNT + 2, indexes, lanes),
+        gather_lanes(words, _FIRST_LOG_COUNT + 3, indexes, lanes),
+    )
 
 
 @compile_inline
@@ -127,12 +144,17 @@ def _evaluate_polynomial(terms: Any, floats: Any, factor: float) -> Any:
 
 
 @compile_inline
+def decode_counts(exponents: Any) -> Any:
+    """Return the floats for a vector of binary logarithms, in units of 1 / LOG_UNIT."""
+    fractions = multiply_add(convert_to_floats(exponents & (LOG_UNIT - 1)), 1 / LOG_UNIT, fill_lanes(0))
+    return _evaluate_polynomial(_POWER_TERMS, fractions, 1) + (exponents & -LOG_UNIT) * (OCTAVE // LOG_UNIT)
+
+
+@compile_inline
 def _sum_counts(left: Any, right: Any, dither: int) -> Any:
     """Add vectors of stored counts. The 16 random bits of `dither` keep increments below one unit from being lost."""
     larger, smaller = order_vectors(left, right)
-    exponents = 0 - limit_lanes(larger - smaller, _MAX_DISTANCE)
-    fractions = multiply_add(convert_to_floats(exponents & (LOG_UNIT - 1)), 1 / LOG_UNIT, fill_lanes(0))
-    ratios = _evaluate_polynomial(_POWER_TERMS, fractions, 1) + (exponents & -LOG_UNIT) * (OCTAVE // LOG_UNIT)
+    ratios = decode_counts(0 - limit_lanes(larger - smaller, _MAX_DISTANCE))
     slopes = _evaluate_polynomial(_LOGARITHM_TERMS, ratios, 65536 * LOG_UNIT)
     return larger + (convert_to_integers(multiply_lanes_add(slopes, ratios, fill_floats(dither))) >> 16)
 

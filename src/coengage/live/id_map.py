@@ -7,8 +7,8 @@ from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt32, get_size
 
 NO_POSITION = 0
-_ALIGNMENT = 16  # A position is a 32-bit multiple of this many bytes.
-MAX_ARENA_SIZE = _ALIGNMENT << 32
+ALIGNMENT = 16  # A position is a 32-bit multiple of this many bytes.
+MAX_ARENA_SIZE = ALIGNMENT << 32
 _FIRST_POSITION = 4  # So any struct of up to 64 bytes at NO_POSITION is all zeros.
 _PADDING = 256  # Vector loads may pass the end of the last allocation.
 
@@ -43,17 +43,17 @@ _view_node = define_view(MapNode)
 def allocate_bytes(arena: Arena, size: int) -> int:
     """Return the position of `size` zero bytes, or NO_POSITION if the arena is full."""
     usage = arena.usage
-    position = usage.size // _ALIGNMENT + _FIRST_POSITION
-    usage.is_full |= _ALIGNMENT * position + size + _PADDING > len(arena.data)
+    position = usage.size // ALIGNMENT + _FIRST_POSITION
+    usage.is_full |= ALIGNMENT * position + size + _PADDING > len(arena.data)
     if usage.is_full:
         return NO_POSITION
-    usage.size += size + -size % _ALIGNMENT
+    usage.size += size + -size % ALIGNMENT
     return position
 
 
 @compile_inline
 def get_bytes(arena: Arena, position: int) -> Bytes:
-    return arena.data[_ALIGNMENT * position :]
+    return arena.data[ALIGNMENT * position :]
 
 
 @compile_inline
@@ -70,11 +70,11 @@ def get_node_id(id_map: IdMap, position: int) -> Bytes:
 @compile_inline
 def get_node_size(id_map: IdMap, position: int) -> int:
     size = _NODE_SIZE + get_encoded_size(get_node_id(id_map, position))
-    return size + -size % _ALIGNMENT
+    return size + -size % ALIGNMENT
 
 
 def read_node_id(id_map: IdMap, position: int) -> str:
-    return next(decode_ids(id_map.arena.data.values[_ALIGNMENT * position + _NODE_SIZE :].data, 1))
+    return next(decode_ids(id_map.arena.data.values[ALIGNMENT * position + _NODE_SIZE :].data, 1))
 
 
 @compile_inline
@@ -89,8 +89,8 @@ def prefetch_bucket(id_map: IdMap, id_hash: int) -> None:
 
 @compile_inline
 def prefetch_position(arena: Arena, position: int) -> None:
-    prefetch_element(arena.data, _ALIGNMENT * position)
-    prefetch_element(arena.data, _ALIGNMENT * position + CACHE_LINE_SIZE)
+    prefetch_element(arena.data, ALIGNMENT * position)
+    prefetch_element(arena.data, ALIGNMENT * position + CACHE_LINE_SIZE)
 
 
 @compile_inline

@@ -115,7 +115,7 @@ def map_live_state(
     queue_count = get_item_queue_count(item_count)
     queue_layout = int, QUEUE_LENGTH * queue_count, QUEUE_LENGTH * queue_count
     user_bucket_count = _round_up_to_power_of_two(max(bucket_count, user_count // 2))
-    attribute_layout = describe_layout(item_count, item_count + new_item_count, live_bytes)
+    attribute_layout = describe_layout(files, item_count + new_item_count, live_bytes)
     layout: dict[str, tuple[Any, int, int]] = {  # Element type, length, and the length that is accessed densely.
         **attribute_layout,
         "words": (int, word_count * pool.block_count, word_count),
@@ -173,7 +173,7 @@ def map_live_state(
             new_keys=IdMap(arena=item_arena, buckets=arrays["item_buckets"]),
             **{name: arrays[name] for name in ("new_positions", "hidden", "orphaned", "blocked")},
         ),
-        attributes=create_attributes(arrays),
+        attributes=create_attributes(files, arrays),
         users=IdMap(arena=arena, buckets=arrays["user_buckets"]),
         deleted_users=arrays["deleted_users"],
         read_activities=arrays["read_activities"],

@@ -149,12 +149,9 @@ class LiveWriter:
         nodes = Array[Node](Node, self._shard.find_nodes(ITEM_IDS, item_ids))
         return lambda: set_items_hidden(self._live, nodes, Array(UInt8, encode_ids(item_ids)), is_hidden)
 
-    def prepare_attributes(self, attributes: pa.Table, is_older: bool = False) -> Callable[[], None]:
-        """Return the write of `attributes`, which are in ATTRIBUTE_SCHEMA.
-
-        With `is_older`, they precede the rows of all earlier writes in the log. Those must have had `is_older` too.
-        """
-        return prepare_attribute_rows(self._shard, attributes, is_older)
+    def prepare_attributes(self, attributes: pa.Table) -> Callable[[], None]:
+        """Return the write of `attributes`, which are in ATTRIBUTE_SCHEMA."""
+        return prepare_attribute_rows(self._shard, attributes)
 
     def apply_deletions(self, deletions: pa.Table) -> None:
         """Apply `deletions` in DELETION_SCHEMA before any later event. `resolve_removals` must follow."""

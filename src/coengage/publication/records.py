@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from coengage.core.aggregates import StoredAggregates
+from coengage.core.attribute_records import AttributeRecords
 from coengage.core.manifest import GraphQuality, RetainedEvents, RowTotals, VersionMemory
 from coengage.publication.progress import StageProgress
 
@@ -186,6 +187,7 @@ class BuildInputs:
     event_budget: int
     budget_scale: float
     version_memory: int | None
+    attribute_records: AttributeRecords | None = None  # Unless the workers could not read them.
     served_node_counts: tuple[int, int] | None = None  # Users and items with a used event, if the summary lacks that.
     is_memory_budget: bool = False  # `event_budget` follows from `version_memory`.
 

@@ -70,8 +70,9 @@ class ValueLists(Struct):
     weights: Array[Float32]
     codes: Array[UInt32]  # Of the values that the current request reads.
     code_count: int
+    item_counts: Array[int]  # By attribute, of the values in the current request's `filter`.
     is_narrow: bool  # Those values have a small share of all items.
-    has_unlisted_items: bool  # One of those values has more items than a list holds.
+    has_unlisted_items: bool  # One of those values has more items than a list holds, or there is no `filter`.
 
 
 class Fusion(Struct):

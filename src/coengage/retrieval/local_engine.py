@@ -1,6 +1,7 @@
 """Drives the engines of all shards in one process."""
 
 import itertools
+import math
 import sys
 import threading
 from collections.abc import Sequence
@@ -16,6 +17,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows, compute_offsets
 from coengage.index.formats import USER_IDS
 from coengage.live.writer import LiveWriter
+from coengage.retrieval.attributes.updates import load_built_attributes
 from coengage.retrieval.engine import Candidates, Engine
 from coengage.retrieval.explanation import read_explanation, request_explanation
 from coengage.retrieval.neighbors import find_similar_items
@@ -34,6 +36,8 @@ class LocalEngine:
         shards = [Shard(manifest, number, directory, **shard_options) for number in range(manifest.shard_count)]
         self.engines = [Engine(shard) for shard in shards]
         self._writers = [LiveWriter(shard, manifest.event_weights) for shard in shards]
+        for shard in shards:
+            load_built_attributes(shard, math.inf)
         self._front = self.engines[0]
         self._lock = threading.RLock()
 

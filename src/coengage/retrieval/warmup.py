@@ -23,7 +23,7 @@ from coengage.live.user_deletions import delete_users
 from coengage.live.user_updates import apply_user_events
 from coengage.live.writer import set_items_hidden
 from coengage.retrieval.attributes.matching import select_matching_rows
-from coengage.retrieval.attributes.updates import apply_attribute_rows
+from coengage.retrieval.attributes.updates import apply_attribute_rows, load_built_names, load_registered_items
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.completeness import lacks_records_for_terms
 from coengage.retrieval.graph_reads import write_degrees, write_ids, write_list, write_nodes
@@ -39,7 +39,7 @@ KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (route_requests, write_responses, read_results, write_results),
     (apply_user_events, delete_users, set_items_hidden, write_new_ids, translate_keys),
     (apply_activities, summarize_activities, clear_pool, load_item_counts),
-    (apply_attribute_rows, select_matching_rows, lacks_records_for_terms),
+    (apply_attribute_rows, load_built_names, load_registered_items, select_matching_rows, lacks_records_for_terms),
 )
 
 

@@ -2,22 +2,21 @@
 
 import math
 from collections.abc import Callable, Collection, Iterator, Sequence
-from itertools import pairwise
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.build.executor import RowFiles, Store
+from coengage.build.executor import Store
 from coengage.build.plan import find_overlapping_parts, get_partition_count, get_partitions
-from coengage.build.tables import fetch_common_rows, read_messages, write_columns, write_messages
+from coengage.build.table_parts import read_table_parts, write_table_parts
+from coengage.build.tables import read_messages, write_messages
 from coengage.config.build import BuildConfig
 from coengage.core.aggregates import MAX_LEVEL, RetentionRule
 from coengage.core.files import FileReference
 from coengage.core.ids import hash_ids, hash_rows
-from coengage.core.row_gather import copy_rows
-from coengage.core.rows import Rows, compute_offsets
+from coengage.core.rows import Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import hash_events
 from coengage.events.schema import (
@@ -46,13 +45,11 @@ from coengage.graph.retention import (
     mark_listed_types,
     select_retained,
 )
-from coengage.graph.sorting import sort_lexically
 from coengage.graph.vocabularies import Vocabulary
 
 RowFilter: TypeAlias = Callable[[pa.Table], pa.Table]
 
 _COLUMNS = [*EVENT_SCHEMA.names, "acknowledged_at"]
-_IPC_OPTIONS = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
 
 
 class LogRows(NamedTuple):
@@ -160,23 +157,13 @@ class SplitResult(NamedTuple):
     segment_totals: NDArray[np.uint64]  # The row counts, then the row checksums.
 
 
-def _encode_table(table: pa.Table) -> memoryview:
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema, options=_IPC_OPTIONS) as writer:
-        writer.write_table(table)
-    return memoryview(sink.getvalue())
-
-
 def split_slot(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
     """Read a slot once for all of its parts. The log has no index within a slot."""
 
     def write_file() -> None:
         table, count = _concatenate_tables(tables), inputs.part_count // SLOT_COUNT
         parts = get_partitions(hash_ids(table["user_id"]), inputs.part_count) % count
-        order, offsets = sort_lexically(parts), compute_offsets(np.bincount(parts, minlength=count))
-        table = table.unify_dictionaries().combine_chunks()
-        streams = Rows.from_buffers([_encode_table(table.take(order[start:end])) for start, end in pairwise(offsets)])
-        result.files.append(write_columns(store, f"split-{len(result.files)}", slots.start, streams))
+        result.files.append(write_table_parts(store, f"split-{len(result.files)}", slots.start, table, parts, count))
         tables.clear()
 
     slots = range(inputs.slots[task], inputs.slots[task] + 1)
@@ -189,12 +176,6 @@ def split_slot(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
     if row_count:
         write_file()
     return result
-
-
-def _read_split_rows(store: Store, files: Sequence[FileReference], row: int) -> list[pa.Table]:
-    streams = copy_rows(fetch_common_rows(store, RowFiles(files), [row]))
-    options = pa.ipc.IpcReadOptions(use_threads=False)
-    return [pa.ipc.open_stream(streams.get_row(index), options=options).read_all() for index in range(len(files))]
 
 
 class MergeInputs(NamedTuple):
@@ -261,7 +242,7 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
     row_filter = _create_filter(inputs.rows, slots)
     totals = np.zeros((2, 0 if inputs.split_files else len(inputs.rows.last_offsets)), np.uint64)
     if inputs.split_files:
-        tables = _read_split_rows(store, inputs.split_files[slots.start], part % (inputs.part_count // SLOT_COUNT))
+        tables = read_table_parts(store, inputs.split_files[slots.start], part % (inputs.part_count // SLOT_COUNT))
     else:
         tables = list(_read_log(inputs.rows, slots, row_filter, totals))
     events = create_event_set(_concatenate_tables(tables), rule.epoch_ms)

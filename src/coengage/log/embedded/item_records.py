@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, describe_file, write_atomically
 from coengage.core.results import Item
-from coengage.events.attributes import ATTRIBUTE_SCHEMA, NO_ATTRIBUTE, list_used_names
+from coengage.events.attributes import ATTRIBUTE_SCHEMA, NO_ATTRIBUTE
 from coengage.events.item_validation import check_names
 from coengage.events.schema import HIDE_SCHEMA
 from coengage.log.format.records import RecordType, keep_last_rows
@@ -44,8 +44,8 @@ class ItemRecords:
 
     def add_rows(self, record_type: RecordType, rows: pa.Table) -> None:
         if record_type == RecordType.ATTRIBUTE:
-            check_names(self._names.union(rows["attribute"].unique().to_pylist()) - {NO_ATTRIBUTE})
-            self._names |= list_used_names(rows)
+            check_names(names := self._names.union(rows["attribute"].unique().to_pylist()) - {NO_ATTRIBUTE})
+            self._names = names
         (tables := self._tables[record_type]).append(rows)
         self._added_counts[record_type] += len(rows)
         if self._added_counts[record_type] > len(tables[0]):

@@ -49,6 +49,7 @@ class LogCut:
     event_segments: list[Segment]
     deletion_segments: list[Segment]
     hash_key: bytes = field(repr=False)
+    attribute_segments: Sequence[Segment] = field(default=(), kw_only=True)
     retractions: Sequence[Retraction] = field(default=(), kw_only=True)
     losses: Sequence[Loss] = field(default=(), kw_only=True)
     is_backdated: bool = field(default=False, kw_only=True)  # It has the time and the window of an earlier cut.
@@ -193,7 +194,7 @@ async def open_cut(
             window, event_segments = select_window(config, catalog.history_segments, rule.after_offset or 0, expiry_ms)
         deletion_segments = catalog.deletion_segments
         hash_key = await get_hash_key(etcd) if deletion_segments else b""
-        pinned_segments = event_segments + deletion_segments + catalog.retraction_segments
+        pinned_segments = event_segments + deletion_segments + catalog.retraction_segments + catalog.attribute_segments
         pin_revision = await _replace_pin(etcd, leader_condition, pin_revision, pinned_segments)
         async with FileClient(config) as files:
             reader = SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT))
@@ -207,6 +208,7 @@ async def open_cut(
             window,
             *segments,
             hash_key,
+            attribute_segments=catalog.attribute_segments,
             retractions=retractions,
             losses=losses,
             is_backdated=is_backdated,

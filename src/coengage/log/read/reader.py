@@ -84,14 +84,13 @@ class SegmentReader:
             yield group
 
     async def read_groups(
-        self, segments: Iterable[Segment], *, is_bulk: bool = False, is_reversed: bool = False
+        self, segments: Iterable[Segment], *, is_bulk: bool = False
     ) -> AsyncGenerator[tuple[list[Segment], pa.Table], None]:
         """Yield the segments that are now complete, and their rows, each user's in log order.
 
         The next group is fetched meanwhile. No read fails between the parts of a segment.
-        `is_reversed` reverses the order of the groups, but not that within a group.
         """
-        groups = list(self._group_segments(await self._expand_bundles(segments)))[:: -1 if is_reversed else 1]
+        groups = list(self._group_segments(await self._expand_bundles(segments)))
         next_fetch = None
         try:
             for index, group in enumerate(groups, 1):

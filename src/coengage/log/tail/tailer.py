@@ -53,7 +53,6 @@ class LogChunk(NamedTuple):
     offset: int = 0  # If set, the log is then applied up to it. Otherwise later chunks may have lower offsets.
     attributes: pa.Table = ATTRIBUTE_SCHEMA.empty_table()  # Of all items. Only each key's rows are in offset order.
     is_obsolete: bool = False  # With `read_at`: records that the subscription needed have left the log, or are damaged.
-    has_older_attributes: bool = False  # `attributes` precede those of all earlier chunks, and don't replace them.
 
 
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
@@ -84,8 +83,8 @@ class LogTailer:
         self._history = await self._history.copy_with_cluster_time()
         return self._history.local_clock
 
-    def subscribe(self, slots: range, log_offset: int) -> "Subscription":
-        """Subscribe to the events above `log_offset` or within the pool window."""
+    def subscribe(self, slots: range, log_offset: int, attribute_offset: int = 0) -> "Subscription":
+        """Subscribe to the events above `log_offset` or within the pool window, and to the later attribute records."""
         storage_nodes = self._config.cluster.storage_nodes
         group_bytes = _GROUP_MEMORY_SHARE * self._config.serving.compute_memory_limit(read_memory_limit())
         event_reader = TailEventReader(self._etcd, self._files, storage_nodes, slots, self._prefetched, group_bytes)
@@ -100,6 +99,7 @@ class LogTailer:
             event_reader,
             record_reader,
             tombstones,
+            AttributeTail(record_reader, attribute_offset),
             log_offset,
             self._history,
             self._config.serving.pool_window,
@@ -129,6 +129,7 @@ class Subscription:
         event_reader: TailEventReader,
         record_reader: SegmentReader,
         tombstones: TombstoneCache,
+        attributes: AttributeTail,
         log_offset: int,
         history: PollHistory,
         pool_window: float,
@@ -140,7 +141,7 @@ class Subscription:
         self._wait_for_segments, self._history = wait_for_segments, history
         self._log_offset, self._window = log_offset, Window(log_offset)
         self._event_reader, self._record_reader = event_reader, record_reader
-        self._tombstones, self._attributes = tombstones, AttributeTail(record_reader)
+        self._tombstones, self._attributes = tombstones, attributes
         # The records up to these offsets are applied. The version's build has applied the earlier deletions.
         self._event_offset, self._hide_offset, self._deletion_offset = 0, 0, log_offset
         self._retractions: list[Retraction] = []
@@ -188,9 +189,9 @@ class Subscription:
         return poll
 
     async def _apply_attributes(self, catalog: Catalog, apply: _Apply) -> None:
-        async def apply_rows(rows: pa.Table, is_older: bool) -> None:
-            for chunk in _split_table(rows)[:: -1 if is_older else 1]:
-                await apply(LogChunk(attributes=chunk, has_older_attributes=is_older))
+        async def apply_rows(rows: pa.Table) -> None:
+            for chunk in _split_table(rows):
+                await apply(LogChunk(attributes=chunk))
 
         await self._attributes.apply_records(catalog, apply_rows, is_bulk=not self._has_priority)
 

@@ -1,4 +1,8 @@
-"""Applies resolved Conditions to item keys."""
+"""Applies resolved Conditions to item keys.
+
+One cell suffices to reject an item, because it belongs to the item's state before or after a concurrent change.
+To accept an item, all cells must belong to one state.
+"""
 
 from typing import Any
 
@@ -6,97 +10,133 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.rows import Rows
+from coengage.index.attributes.cells import MAX_DISTINCT_VALUES, SET_PADDING, UNKNOWN_CELL, intersects_set
 from coengage.index.encoded_ids import COPY_SIZE, encode_ids
+from coengage.index.formats import NO_INDEX
 from coengage.jit.arrays import order_memory, prefetch_element
-from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
+from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, to_int64
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.lane_gather import gather_lanes
 from coengage.jit.types import Array, Bytes, Int32, UInt8, UInt32
-from coengage.jit.vectors import (
-    ALL_LANES,
-    LANE_COUNT,
-    count_lanes,
-    find_first_lane,
-    load_vector,
-    replace_lanes,
-    store_vector,
-)
+from coengage.jit.vectors import LANE_COUNT, count_lanes, find_first_lane, load_vector
 from coengage.retrieval.attributes.conditions import (
-    Clause,
     Conditions,
+    add_code,
     are_conditions_current,
+    contains_code,
     create_conditions,
+    get_bitmap,
+    get_filtered_attributes,
     resolve_conditions,
 )
+from coengage.retrieval.attributes.popular_items import get_popular_cells
 from coengage.retrieval.attributes.store import (
-    BITMAP_WORD_COUNT,
-    NUMBER_BITS,
-    SET_CELL,
-    SINGLE_CELL,
-    UNKNOWN_CELL,
     Attributes,
-    contains_element,
-    get_column,
-    get_set_words,
+    get_set,
+    get_value_code,
     list_values,
+    read_cell,
+    read_cells,
+    select_first_lanes,
 )
 from coengage.retrieval.requests import MAX_COUNT, Request
 
 _OUTDATED = -1
 
 
+@compile_inline
+def _find_inline_values(bitmap: Array[UInt32], cells: Any, lanes: int) -> int:
+    """Return those `lanes` of the vector `cells` whose mask or single value is in `bitmap`."""
+    found_lanes = (cells >= 0) & (cells & bitmap[0] != 0)  # As signed integers, only masks are positive.
+    single_lanes = lanes & (cells <= UNKNOWN_CELL - 1)
+    if single_lanes != 0:
+        words = gather_lanes(bitmap, 0, (cells & (MAX_DISTINCT_VALUES - 1)) >> 5, single_lanes)
+        found_lanes |= (words >> (cells & 31)) & 1 != 0
+    return lanes & found_lanes
+
+
 @compile_helper
-def _match_sets(conditions: Conditions, clause: Clause, lanes: int) -> int:
-    """Return those `lanes` of `conditions.lane_cells` whose set has a value of `clause`."""
-    found_lanes = 0
+def _match_sets(conditions: Conditions, attribute: int, keys: Array[UInt32], cells: Array[UInt32], lanes: int) -> int:
+    """Return those `lanes` of the first `cells` whose sets satisfy the conditions on `attribute`."""
+    required, rejected = get_bitmap(conditions.required, attribute), get_bitmap(conditions.rejected, attribute)
+    lacks_required = conditions.required.attributes >> attribute & 1 == 0
+    has_rejected, found_lanes = conditions.rejected.attributes >> attribute & 1 != 0, 0
     while lanes != 0:
-        words, common_bits = get_set_words(conditions.attributes, conditions.lane_cells[find_first_lane(lanes)]), 0
-        for index in range(BITMAP_WORD_COUNT):
-            common_bits |= words[index] & clause.bitmap[index]
-        for index in range(BITMAP_WORD_COUNT, len(words)):
-            common_bits |= contains_element(clause.numbers[: clause.number_count], words[index])
-        found_lanes |= lanes & -lanes if common_bits else 0
-        lanes &= lanes - 1
+        lane, lanes = find_first_lane(lanes), lanes & (lanes - 1)
+        encoded_set = get_set(conditions.attributes, attribute, keys[lane], cells[lane])
+        is_required = lacks_required or intersects_set(encoded_set, required)
+        found_lanes |= int(is_required & (not (has_rejected and intersects_set(encoded_set, rejected)))) << lane
     return found_lanes
 
 
 @compile_inline
-def _match_clause(conditions: Conditions, clause: Clause, keys: Any, lanes: int, changed_lanes: int) -> int:
-    """Return those `lanes` of the vector `keys` that satisfy `clause`. As signed integers, only masks are positive."""
-    cells = gather_lanes(clause.cells, 0, keys, lanes)
-    if changed_lanes != 0 and conditions.attributes.totals.changed_attributes >> clause.attribute & 1:
-        cells = replace_lanes(cells, changed_lanes, conditions.attributes.previous_cells[clause.attribute])
-    mask_lanes = cells >= 0
-    found_lanes = mask_lanes & (cells & clause.bitmap[0] != 0)
-    if mask_lanes != ALL_LANES:
-        for index in range(clause.number_count):
-            found_lanes |= cells == SINGLE_CELL + clause.numbers[index]
-        lanes &= cells != UNKNOWN_CELL
-        set_lanes = lanes & ~mask_lanes & (cells >= SET_CELL)
-        if set_lanes != 0:
-            store_vector(conditions.lane_cells, 0, cells)
-            found_lanes |= _match_sets(conditions, clause, set_lanes)
-    return lanes & ~found_lanes if clause.is_excluded else lanes & found_lanes
+def _find_set_lanes(cells: Any, lanes: int) -> int:
+    return lanes & (cells <= -1) & (cells >= UNKNOWN_CELL + 1)
 
 
 @compile_inline
-def _match_lanes(conditions: Conditions, keys: Any, lanes: int) -> int:
-    """Several clauses must see one state of an item. During a change, that is the previous one, so they never wait."""
-    totals, clauses = conditions.attributes.totals, conditions.clauses[: conditions.clause_count]
+def _prefetch_sets(conditions: Conditions, attribute: int, keys: Array[UInt32], block: int) -> None:
+    lanes = _find_set_lanes(load_vector(conditions.cells, block), select_first_lanes(len(keys) - block))
+    while lanes != 0:
+        row, lanes = block + find_first_lane(lanes), lanes & (lanes - 1)
+        encoded_set = get_set(conditions.attributes, attribute, keys[row], conditions.cells[row])
+        prefetch_element(encoded_set, 0)
+        prefetch_element(encoded_set, SET_PADDING)
+
+
+@compile_inline
+def _match_cells(conditions: Conditions, attribute: int, keys: Array[UInt32], cells: Array[UInt32], lanes: int) -> int:
+    """Return those `lanes` of the first `cells` that satisfy the conditions on `attribute`."""
+    vector = load_vector(cells, 0)
+    set_lanes = _find_set_lanes(vector, lanes)
+    lanes &= ~set_lanes & (vector != UNKNOWN_CELL)
+    if conditions.required.attributes >> attribute & 1:
+        lanes = _find_inline_values(get_bitmap(conditions.required, attribute), vector, lanes)
+    if conditions.rejected.attributes >> attribute & 1:
+        lanes &= ~_find_inline_values(get_bitmap(conditions.rejected, attribute), vector, lanes)
+    return lanes | _match_sets(conditions, attribute, keys, cells, set_lanes) if set_lanes != 0 else lanes
+
+
+@compile_helper
+def filter_by_attributes(
+    conditions: Conditions, attributes: int, keys: Array[UInt32], values: Array[Int32], length: int, prefix_length: int
+) -> tuple[int, int]:
+    """Like `filter_entries`, for the bit mask `attributes`. The cells of an item may belong to different states."""
+    while attributes != 0 and length != 0:
+        attribute, attributes = find_first_lane(attributes), attributes & (attributes - 1)
+        read_cells(conditions.attributes, attribute, keys[:length], conditions.cells)
+        count = prefix_count = 0
+        for block in range(0, length, LANE_COUNT):
+            _prefetch_sets(conditions, attribute, keys[:length], block + LANE_COUNT)
+            lanes = select_first_lanes(length - block)
+            lanes = _match_cells(conditions, attribute, keys[block:], conditions.cells[block:], lanes)
+            block_keys, block_values = load_vector(keys, block), load_vector(values, block)
+            store_lanes(keys, count, block_keys, lanes)
+            store_lanes(values, count, block_values, lanes)
+            count += count_lanes(lanes)
+            prefix_count += count_lanes(lanes & select_first_lanes(prefix_length - block))
+        length, prefix_length = count, prefix_count
+    return length, prefix_length
+
+
+@compile_helper
+def _matches_one_state(conditions: Conditions, keys: Array[UInt32]) -> bool:
+    """Check the first of `keys`. During its change, use its previous state, so that no request waits."""
+    attributes, totals = conditions.attributes, conditions.attributes.totals
     while True:
-        change = totals.change if len(clauses) > 1 else -1
+        change, remaining_attributes, lanes = totals.change, get_filtered_attributes(conditions), 1
         order_memory()
-        found_lanes, changed_lanes = lanes, lanes & (keys == change)
-        for index in range(len(clauses)):
-            found_lanes = _match_clause(conditions, clauses[index], keys, found_lanes, changed_lanes)
+        while remaining_attributes != 0 and lanes != 0:
+            attribute = find_first_lane(remaining_attributes)
+            conditions.cells[0] = read_cell(attributes, attribute, keys[0])
+            order_memory()
+            if change & NO_INDEX == keys[0] and totals.changed_attributes >> attribute & 1:
+                conditions.cells[0] = attributes.previous_cells[attribute]
+            lanes = _match_cells(conditions, attribute, keys, conditions.cells, lanes)
+            remaining_attributes &= remaining_attributes - 1
         order_memory()
-        if len(clauses) <= 1 or totals.change == change:
-            return found_lanes
-
-
-@compile_inline
-def _select_first_lanes(count: int) -> int:
-    return (1 << min(max(count, 0), LANE_COUNT)) - 1
+        if totals.change == change:
+            return lanes != 0
 
 
 @compile_helper
@@ -107,53 +147,80 @@ def filter_entries(
 
     Up to LANE_COUNT further elements are overwritten.
     """
+    totals, attributes = conditions.attributes.totals, get_filtered_attributes(conditions)
+    change = totals.change
+    order_memory()
+    for mask in (attributes & conditions.first_attributes, attributes & ~conditions.first_attributes):
+        length, prefix_length = filter_by_attributes(conditions, mask, keys, values, length, prefix_length)
+    order_memory()
+    is_writer_idle = change == totals.change and (change == 0 or change & NO_INDEX == NO_INDEX)
+    if is_writer_idle or count_lanes(attributes) == 1:
+        return length, prefix_length
     count = prefix_count = 0
-    first_cells = conditions.clauses[0].cells
     for row in range(length):
-        prefetch_element(first_cells, keys[row])
-    for block in range(0, length, LANE_COUNT):
-        block_keys = load_vector(keys, block)
-        lanes = _match_lanes(conditions, block_keys, _select_first_lanes(length - block))
-        store_lanes(keys, count, block_keys, lanes)
-        store_lanes(values, count, load_vector(values, block), lanes)
-        count += count_lanes(lanes)
-        prefix_count += count_lanes(lanes & _select_first_lanes(prefix_length - block))
+        keys[count], values[count] = keys[row], values[row]
+        count += _matches_one_state(conditions, keys[count:])
+        prefix_count = count if row < prefix_length else prefix_count
     return count, prefix_count
 
 
 @compile_helper
-def list_limited_values(conditions: Conditions, key: int) -> int:
-    """Write the item's values after `counted_codes`. Return their end, or -1 if one has reached its `max_per_value`."""
-    attributes, codes, counts = conditions.attributes, conditions.counted_codes, conditions.result_counts
-    remaining_attributes, end = conditions.limited_attributes, conditions.counted_code_count
-    while remaining_attributes != 0:
-        attribute, start = find_first_lane(remaining_attributes), end
-        cell = get_column(attributes, attribute)[key]
-        if cell == UNKNOWN_CELL:
-            return -1
-        end += list_values(attributes, cell, codes[start:])
-        for index in range(start, end):
-            codes[index] += attribute << NUMBER_BITS
-            if counts[codes[index]] >= conditions.limits[attribute]:
-                return -1
-        remaining_attributes &= remaining_attributes - 1
-    return end
+def copy_popular_candidates(conditions: Conditions, start: int, end: int, keys: Array[UInt32]) -> int:
+    """Write the popular items of these ranks, less most of those with a rejected value. Return their number.
+
+    Up to LANE_COUNT further elements are overwritten.
+    """
+    attributes, count = conditions.attributes, 0
+    for block in range(start, end, LANE_COUNT):
+        lanes, remaining_attributes = select_first_lanes(end - block), conditions.rejected.attributes
+        while remaining_attributes != 0 and lanes != 0:
+            attribute = find_first_lane(remaining_attributes)
+            cells = load_vector(get_popular_cells(attributes, attribute), block)
+            lanes &= (cells != UNKNOWN_CELL) & ~_find_inline_values(
+                get_bitmap(conditions.rejected, attribute), cells, lanes
+            )
+            remaining_attributes &= remaining_attributes - 1
+        while lanes != 0:
+            keys[count], count, lanes = (
+                attributes.popular_items[block + find_first_lane(lanes)],
+                count + 1,
+                lanes & (lanes - 1),
+            )
+    return count
 
 
 @compile_helper
 def admit_item(conditions: Conditions, key: int) -> bool:
     """Count the item as a result and return true, unless one of its values has reached its `max_per_value`."""
-    end = list_limited_values(conditions, key)
+    attributes, codes, counts = conditions.attributes, conditions.counted_codes, conditions.result_counts
+    remaining_attributes, end = conditions.limited_attributes, conditions.counted_code_count
+    while remaining_attributes != 0:
+        attribute, start = find_first_lane(remaining_attributes), end
+        cell = read_cell(attributes, attribute, key)
+        if cell == UNKNOWN_CELL:
+            conditions.rejected.attributes |= 1 << attribute
+            return False
+        end += list_values(attributes, attribute, key, cell, codes[start:])
+        for index in range(start, end):
+            codes[index] = get_value_code(attribute, codes[index])
+            if contains_code(conditions.rejected, codes[index]):
+                return False
+        remaining_attributes &= remaining_attributes - 1
     for index in range(conditions.counted_code_count, end):
-        conditions.result_counts[conditions.counted_codes[index]] += 1
-    conditions.counted_code_count = max(end, conditions.counted_code_count)
-    return end >= 0
+        counts[codes[index]] += 1
+        if counts[codes[index]] >= conditions.limits[codes[index] // MAX_DISTINCT_VALUES]:
+            add_code(conditions.rejected, codes[index])
+    conditions.counted_code_count = end
+    return True
 
 
 @compile_helper
 def admit_entries(conditions: Conditions, keys: Array[UInt32], values: Array[Int32], max_count: int) -> int:
     """Move the first `max_count` entries that `admit_item` accepts to the front, and return their number."""
-    count = 0
+    count, remaining_attributes = 0, conditions.limited_attributes
+    while remaining_attributes != 0:  # Overlaps the cache misses of `admit_item`.
+        read_cells(conditions.attributes, find_first_lane(remaining_attributes), keys[:max_count], conditions.cells)
+        remaining_attributes &= remaining_attributes - 1
     for row in range(len(keys)):
         if count == max_count:
             break
@@ -168,8 +235,9 @@ def select_matching_rows(
 ) -> int:
     """Move the `rows` of the permitted `keys` to the front, and count them. Both have LANE_COUNT spare elements."""
     resolve_conditions(conditions, included, excluded, limits)
-    count = 0 if conditions.matches_nothing else filter_entries(conditions, keys, rows, len(keys) - LANE_COUNT, 0)[0]
-    count = admit_entries(conditions, keys[:count], rows, MAX_COUNT)
+    length = 0 if conditions.matches_nothing else len(keys) - LANE_COUNT
+    count, _ = filter_entries(conditions, keys, rows, length, to_int64(0))
+    count = admit_entries(conditions, keys[:count], rows, to_int64(MAX_COUNT))
     return count if are_conditions_current(conditions, excluded) else _OUTDATED
 
 

@@ -1,35 +1,56 @@
-"""The layout of item attributes: a column of 32-bit cells per attribute, indexed by item key.
+"""The layout of the live changes of item attributes, and reads of an item's current values.
 
-An attribute's values are numbered in the order of their first use. One store replaces a cell, which is one of:
-
-    below SINGLE_CELL   a bit mask of numbers below MASK_VALUE_COUNT, so that 0 is an item without values
-    from SINGLE_CELL    one number
-    from SET_CELL       the position of an immutable set of numbers, which all cells with that set share
+The first change of a cell copies a page of PAGE_LENGTH cells from the version to the arena, where one store then
+replaces a cell. New names and values get the numbers after the version's. Only the next version frees the arena.
 """
 
 from typing import Any
 
-from coengage.events.attributes import MAX_ATTRIBUTE_COUNT
-from coengage.index.encoded_ids import ID_HEADER_SIZE, get_encoded_size
-from coengage.jit.arrays import as_uint32
+from coengage.index.attributes.cells import (
+    LIVE_SET_CELL,
+    MASK_VALUE_COUNT,
+    MAX_DISTINCT_VALUES,
+    NUMBER_BITS,
+    SINGLE_CELL,
+    UNKNOWN_CELL,
+    contains_number,
+    list_bits,
+    list_set_values,
+)
+from coengage.index.attributes.columns import (
+    ATTRIBUTE_CAPACITY,
+    AttributeFiles,
+    Column,
+    create_columns,
+    find_built_value,
+    get_built_set,
+    read_built_cell,
+    read_built_cells,
+)
+from coengage.index.encoded_ids import hash_id
+from coengage.index.formats import NO_INDEX
+from coengage.index.shard_files import ShardFiles
+from coengage.jit.arrays import as_uint32, order_memory
 from coengage.jit.intrinsics import compile_helper, compile_inline
-from coengage.jit.memory import HUGE_PAGE_SIZE
+from coengage.jit.lane_gather import gather_lanes
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
-from coengage.jit.vectors import find_first_lane
-from coengage.live.id_map import NO_POSITION, Arena, ArenaUsage, IdMap, get_node_id
+from coengage.jit.vectors import ALL_LANES, LANE_COUNT, load_vector, number_lanes, replace_lanes, store_vector
+from coengage.live.id_map import (
+    ALIGNMENT,
+    NO_POSITION,
+    Arena,
+    ArenaUsage,
+    IdMap,
+    find_position,
+    get_bytes,
+    get_node,
+    get_node_id,
+)
 
-NUMBER_BITS = 25  # A value's code is its attribute's number above this many bits of its own number.
-MAX_DISTINCT_VALUES = 1 << NUMBER_BITS
-MASK_VALUE_COUNT = 31
-SINGLE_CELL = 1 << MASK_VALUE_COUNT
-SET_CELL = SINGLE_CELL + MAX_DISTINCT_VALUES
-UNKNOWN_CELL = SET_CELL + NO_POSITION  # The values did not fit. No request that names the attribute gets the item.
-# A set is a bitmap of the first values, followed by its other numbers.
-BITMAP_WORD_COUNT = 8
-BITMAP_VALUE_COUNT = 32 * BITMAP_WORD_COUNT
-_MAX_ARENA_SIZE = 30 << 30  # A cell can hold any position.
-_ARENA_BYTES_PER_ITEM = 16
-_MAX_RANK_COUNT = 1 << 24
+_PAGE_BITS = 4
+PAGE_LENGTH = 1 << _PAGE_BITS
+_MAX_ARENA_SIZE = 16 << 30  # A cell can hold any position.
+_ARENA_BYTES_PER_ITEM = 32
 _PER_ATTRIBUTE_NAMES = "value_counts", "name_positions", "previous_cells"
 
 
@@ -38,37 +59,40 @@ class AttributeTotals(Struct):
     change: int
     changed_attributes: int  # A bit for each attribute of that item whose cell `previous_cells` holds.
     attribute_count: int
-    incomplete_attributes: int  # A bit for each attribute with an UNKNOWN_CELL.
-    replaced_bytes: int  # In the arena, of the values, sets and members that no cell needs any longer.
-    has_replaced_unknown_cell: bool  # By values that fit.
+    paged_attributes: int  # A bit for each attribute with a page.
+    incomplete_attributes: int  # A bit for each attribute with an UNKNOWN_CELL, or with missing members.
+    unknown_page: int  # The position of a page of UNKNOWN_CELL, which replaces each page that doesn't fit.
     has_dropped_names: bool  # Any item may then have an attribute that `terms` lacks.
 
 
 class Attributes(Struct):
     totals: AttributeTotals
-    column_length: int
-    cells: Array[UInt32]
-    replayed_cells: Bytes  # A bitmap of the cells for which the first read of the log has found the last record.
-    terms: IdMap  # From an attribute's name to its number, and from "name:value" to the value's code.
-    sets: IdMap  # To the number of cells with the set.
+    columns: Array[Column]  # The version's.
+    page_count: int  # Per attribute.
+    pages: Array[UInt32]  # Their positions, or NO_POSITION.
+    terms: IdMap  # From an attribute's name to its number, and from a new "name:value" to the value's number.
+    sets: IdMap
     # By attribute.
     value_counts: Array[UInt32]
     name_positions: Array[UInt32]  # Of the names' nodes in `terms`.
     previous_cells: Array[UInt32]
-    member_positions: Array[UInt32]  # By code: the position of the value's members (members.py).
-    popular_ranks: Array[UInt32]  # By the low bits of a key: the best rank in the popular list, from 1, or 0.
+    member_positions: Array[UInt32]  # By value code: the position of the changes of its members (members.py).
+    # See popular_items.py.
+    popular_items: Array[UInt32]
+    popular_ranks: Array[int]
+    popular_cells: Array[UInt32]
 
 
-def describe_layout(item_count: int, key_count: int, live_bytes: int) -> dict[str, tuple[Any, int, int]]:
+def describe_layout(files: ShardFiles, key_count: int, live_bytes: int) -> dict[str, tuple[Any, int, int]]:
     """Return the regions, in the form of `map_live_state`. None has a page before the first attribute is set."""
-    column_length = key_count + -key_count % (HUGE_PAGE_SIZE // 4)
-    arena_size = min(live_bytes + _ARENA_BYTES_PER_ITEM * item_count, _MAX_ARENA_SIZE)
+    arena_size = min(live_bytes + _ARENA_BYTES_PER_ITEM * files.item_count, _MAX_ARENA_SIZE)
+    popular_count = len(files.common["popular_items"])
     lengths = {
-        "cells": (UInt32, MAX_ATTRIBUTE_COUNT * column_length),
-        "replayed_cells": (UInt8, MAX_ATTRIBUTE_COUNT * column_length // 8),
-        **dict.fromkeys(_PER_ATTRIBUTE_NAMES, (UInt32, MAX_ATTRIBUTE_COUNT)),
-        "member_positions": (UInt32, MAX_ATTRIBUTE_COUNT * MAX_DISTINCT_VALUES),
-        "popular_ranks": (UInt32, min(1 << item_count.bit_length(), _MAX_RANK_COUNT)),
+        "pages": (UInt32, ATTRIBUTE_CAPACITY * (key_count // PAGE_LENGTH + 1)),
+        **dict.fromkeys(_PER_ATTRIBUTE_NAMES, (UInt32, ATTRIBUTE_CAPACITY)),
+        "member_positions": (UInt32, ATTRIBUTE_CAPACITY * MAX_DISTINCT_VALUES),
+        "popular_ranks": (int, 2 * popular_count + 1),
+        "popular_cells": (UInt32, ATTRIBUTE_CAPACITY * (popular_count + LANE_COUNT)),
         **dict.fromkeys(("terms", "sets"), (UInt32, 1 << (arena_size >> 12).bit_length())),
         "attribute_arena": (UInt8, arena_size),
         "attribute_usage": (ArenaUsage, 1),
@@ -77,66 +101,102 @@ def describe_layout(item_count: int, key_count: int, live_bytes: int) -> dict[st
     return {name: (element, length, 0) for name, (element, length) in lengths.items()}
 
 
-def create_attributes(arrays: dict[str, Array[Any]]) -> Attributes:
+def create_attributes(files: ShardFiles, arrays: dict[str, Array[Any]]) -> Attributes:
     arena = Arena(data=arrays["attribute_arena"], usage=ArenaUsage(arrays["attribute_usage"].values.view("u1")))
+    array_names = "pages", *_PER_ATTRIBUTE_NAMES, "member_positions", "popular_ranks", "popular_cells"
     return Attributes(
         totals=AttributeTotals(arrays["attribute_totals"].values.view("u1")),
-        column_length=len(arrays["cells"]) // MAX_ATTRIBUTE_COUNT,
-        replayed_cells=arrays["replayed_cells"],
+        columns=create_columns(AttributeFiles(files.files)),
+        page_count=len(arrays["pages"]) // ATTRIBUTE_CAPACITY,
+        popular_items=Array(UInt32, files.common["popular_items"]),
         **{name: IdMap(arena=arena, buckets=arrays[name]) for name in ("terms", "sets")},
-        **{name: arrays[name] for name in ("cells", *_PER_ATTRIBUTE_NAMES, "member_positions", "popular_ranks")},
+        **{name: arrays[name] for name in array_names},
     )
 
 
 @compile_inline
-def get_column(attributes: Attributes, attribute: int) -> Array[UInt32]:
-    return attributes.cells[attributes.column_length * attribute :][: attributes.column_length]
+def get_value_code(attribute: int, number: int) -> int:
+    """A code identifies a value among those of all attributes."""
+    return attribute << NUMBER_BITS | number
+
+
+@compile_helper
+def find_name(attributes: Attributes, encoded_name: Bytes) -> int:
+    """Return the attribute's number, or NO_INDEX."""
+    position = find_position(attributes.terms, encoded_name, hash_id(encoded_name))
+    return NO_INDEX if position == NO_POSITION else get_node(attributes.terms, position).value
+
+
+@compile_helper
+def find_value(attributes: Attributes, attribute: int, encoded_term: Bytes) -> int:
+    """Return the number of a "name:value" of `attribute`, or NO_INDEX."""
+    number = find_built_value(attributes.columns[attribute], encoded_term, hash_id(encoded_term))
+    return find_name(attributes, encoded_term) if number == NO_INDEX else number
 
 
 @compile_inline
-def get_set_words(attributes: Attributes, cell: int) -> Array[UInt32]:
-    encoded_set = get_node_id(attributes.sets, cell - SET_CELL)
-    return as_uint32(encoded_set[ID_HEADER_SIZE : get_encoded_size(encoded_set)])
+def get_page_positions(attributes: Attributes, attribute: int) -> Array[UInt32]:
+    return attributes.pages[attributes.page_count * attribute :][: attributes.page_count]
 
 
 @compile_inline
-def contains_element(elements: Array[UInt32], element: int) -> bool:
-    is_found = False
-    for index in range(len(elements)):
-        is_found |= elements[index] == element
-    return is_found
+def get_page(attributes: Attributes, position: int) -> Array[UInt32]:
+    return as_uint32(get_bytes(attributes.terms.arena, position))[:PAGE_LENGTH]
 
 
 @compile_helper
-def has_value(attributes: Attributes, cell: int, number: int) -> bool:
-    if cell <= UNKNOWN_CELL:
-        return cell == SINGLE_CELL + number if cell >= SINGLE_CELL else cell >> min(number, MASK_VALUE_COUNT) & 1 != 0
-    words = get_set_words(attributes, cell)
-    if number < BITMAP_VALUE_COUNT:
-        return words[number >> 5] >> (number & 31) & 1 != 0
-    return contains_element(words[BITMAP_WORD_COUNT:], number)
+def read_cell(attributes: Attributes, attribute: int, key: int) -> int:
+    if attributes.totals.paged_attributes >> attribute & 1:
+        position = get_page_positions(attributes, attribute)[key // PAGE_LENGTH]
+        order_memory()
+        if position != NO_POSITION:
+            return get_page(attributes, position)[key % PAGE_LENGTH]
+    return read_built_cell(attributes.columns[attribute], key)
+
+
+@compile_inline
+def select_first_lanes(count: int) -> int:
+    return (1 << min(max(count, 0), LANE_COUNT)) - 1
 
 
 @compile_helper
-def _list_bits(word: int, first_number: int, numbers: Array[UInt32]) -> int:
-    count = 0
-    while word != 0:
-        numbers[count] = first_number + find_first_lane(word)
-        word, count = word & (word - 1), count + 1
-    return count
+def read_cells(attributes: Attributes, attribute: int, keys: Array[UInt32], cells: Array[UInt32]) -> None:
+    """Like `read_cell`, in loops whose cache misses overlap. Up to LANE_COUNT further cells are overwritten."""
+    read_built_cells(attributes.columns[attribute], keys, cells)
+    positions, arena = get_page_positions(attributes, attribute), attributes.terms.arena
+    words, words_per_position = as_uint32(arena.data), ALIGNMENT // 4
+    for row in range(0, len(keys) if attributes.totals.paged_attributes >> attribute & 1 else 0, LANE_COUNT):
+        lanes = select_first_lanes(len(keys) - row)
+        block_keys = load_vector(keys, row) if lanes == ALL_LANES else gather_lanes(keys, row, number_lanes(0), lanes)
+        block_positions = gather_lanes(positions, 0, block_keys >> _PAGE_BITS, lanes)
+        lanes = block_positions != NO_POSITION
+        changed_cells = gather_lanes(
+            words, 0, block_positions * words_per_position + (block_keys & PAGE_LENGTH - 1), lanes
+        )
+        store_vector(cells, row, changed_cells + replace_lanes(load_vector(cells, row), lanes, 0))
+
+
+@compile_inline
+def get_set(attributes: Attributes, attribute: int, key: int, cell: int) -> Bytes:
+    """`cell` is above UNKNOWN_CELL, and is or was that of `key`."""
+    if cell >= LIVE_SET_CELL:
+        return get_node_id(attributes.sets, cell - LIVE_SET_CELL)
+    return get_built_set(attributes.columns[attribute], key, cell)
 
 
 @compile_helper
-def list_values(attributes: Attributes, cell: int, numbers: Array[UInt32]) -> int:
-    """Write the numbers of a cell's values, and return how many there are."""
+def list_values(attributes: Attributes, attribute: int, key: int, cell: int, numbers: Array[UInt32]) -> int:
+    """Write the ascending numbers of a cell of `key`, and return how many there are."""
     if cell < SINGLE_CELL:
-        return _list_bits(cell, 0, numbers)
+        return list_bits(cell, 0, numbers)
     if cell <= UNKNOWN_CELL:
         numbers[0] = cell - SINGLE_CELL
         return int(cell != UNKNOWN_CELL)
-    words, count = get_set_words(attributes, cell), 0
-    for index in range(BITMAP_WORD_COUNT):
-        count += _list_bits(words[index], 32 * index, numbers[count:])
-    for index in range(BITMAP_WORD_COUNT, len(words)):
-        numbers[count], count = words[index], count + 1
-    return count
+    return list_set_values(get_set(attributes, attribute, key, cell), numbers)
+
+
+@compile_helper
+def has_value(attributes: Attributes, attribute: int, key: int, cell: int, number: int) -> bool:
+    if cell <= UNKNOWN_CELL:
+        return cell == SINGLE_CELL + number if cell >= SINGLE_CELL else cell >> min(number, MASK_VALUE_COUNT) & 1 != 0
+    return contains_number(get_set(attributes, attribute, key, cell), number)

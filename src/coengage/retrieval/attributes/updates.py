@@ -1,4 +1,4 @@
-"""Applies rows of ATTRIBUTE_SCHEMA to the live state."""
+"""Starts the live attributes from a version's files, and applies rows of ATTRIBUTE_SCHEMA to them."""
 
 from collections.abc import Callable
 
@@ -7,36 +7,48 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.core.rows import Rows, compute_offsets
-from coengage.events.attributes import MAX_ATTRIBUTE_COUNT, MAX_VALUE_COUNT
-from coengage.index.encoded_ids import COPY_SIZE, ID_HEADER_SIZE, encode_ids, get_encoded_size, hash_id
-from coengage.index.formats import ITEM_IDS, NO_INDEX
-from coengage.jit.arrays import as_uint16, as_uint32, fill_array, order_memory, prefetch_element
-from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
-from coengage.jit.memory import HUGE_PAGE_SIZE, allocate_huge_pages
-from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
-from coengage.live.id_map import NO_POSITION, add_node, allocate_bytes, find_position, get_node, get_node_size
-from coengage.live.items import intern_new_item, is_bit_set, set_bit
-from coengage.live.state import LiveState
-from coengage.retrieval.attributes.members import MEMBER_RECORD_SIZE, add_member, get_member_header, remove_member
-from coengage.retrieval.attributes.store import (
-    BITMAP_VALUE_COUNT,
-    BITMAP_WORD_COUNT,
+from coengage.events.attributes import MAX_VALUE_COUNT
+from coengage.index.attributes.cells import (
+    LIVE_SET_CELL,
     MASK_VALUE_COUNT,
     MAX_DISTINCT_VALUES,
-    NUMBER_BITS,
-    SET_CELL,
+    MAX_SET_SIZE,
     SINGLE_CELL,
     UNKNOWN_CELL,
+    write_set,
+)
+from coengage.index.attributes.columns import ATTRIBUTE_CAPACITY, IDS_ARRAY, KEYS_ARRAY, AttributeFiles
+from coengage.index.encoded_ids import encode_ids, get_encoded_size, hash_id
+from coengage.index.formats import ITEM_IDS, NO_INDEX
+from coengage.jit.arrays import order_memory
+from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32
+from coengage.live.id_map import NO_POSITION, add_node, allocate_bytes, find_position
+from coengage.live.items import intern_new_item, prefetch_new_items
+from coengage.live.state import LiveState
+from coengage.retrieval.attributes.members import add_member, remove_member
+from coengage.retrieval.attributes.popular_items import (
+    get_popular_rank,
+    index_popular_items,
+    load_popular_cells,
+    set_popular_cell,
+)
+from coengage.retrieval.attributes.store import (
+    PAGE_LENGTH,
     Attributes,
-    get_column,
-    has_value,
+    find_name,
+    find_value,
+    get_page,
+    get_page_positions,
+    get_value_code,
     list_values,
+    read_cell,
 )
 from coengage.retrieval.graph_reads import Node
 from coengage.retrieval.shard import Shard
 
-_MAX_SET_SIZE = ID_HEADER_SIZE + 4 * (BITMAP_WORD_COUNT + MAX_VALUE_COUNT) + COPY_SIZE
-_PREFETCH_DISTANCE = 16
+_PREFETCHED_ID_COUNT = 32
+_BYTES_PER_ID = 32  # In the live state, beside the encoded ID.
 
 
 class DictionaryColumn(Struct):
@@ -49,136 +61,162 @@ class AttributeRows(Struct):
     items: DictionaryColumn
     nodes: Array[Node]  # By distinct item.
     names: DictionaryColumn
+    is_name_used: Array[bool]  # By distinct name: whether a row has a value for it.
     terms: DictionaryColumn  # "name:value" for the values of all rows.
     term_names: Array[UInt32]  # By distinct term: the index of its name.
     term_offsets: Array[int]  # By row.
-    popular_items: Array[UInt32]
-    is_older: bool  # The rows precede, in the log, all that were applied.
     # Scratch memory.
-    is_row_needed: Array[bool]
-    is_term_needed: Array[bool]  # By distinct term, and initially false.
     encoded_set: Bytes
-    values: Array[UInt32]
+    numbers: Array[UInt32]
+    previous_numbers: Array[UInt32]
 
 
 @compile_helper
-def _resolve_items(live: LiveState, rows: AttributeRows) -> None:
-    item_id, keys = rows.items.encoded_texts, rows.items.numbers
-    for index in range(len(keys)):
-        node = rows.nodes[index]
-        keys[index] = intern_new_item(live.items, item_id) if node.index == NO_INDEX else node.index
-        item_id = item_id[get_encoded_size(item_id) :]
+def _intern_name(attributes: Attributes, name: Bytes, numbers: Array[UInt32]) -> int:
+    """`numbers` is scratch memory."""
+    totals, attribute = attributes.totals, find_name(attributes, name)
+    if attribute != NO_INDEX:
+        return attribute
+    if totals.unknown_page == NO_POSITION:
+        index_popular_items(attributes)
+        totals.unknown_page = allocate_bytes(attributes.terms.arena, 4 * PAGE_LENGTH)
+        for index in range(PAGE_LENGTH if totals.unknown_page != NO_POSITION else 0):
+            get_page(attributes, totals.unknown_page)[index] = UNKNOWN_CELL
+    attribute = totals.attribute_count
+    position = add_node(attributes.terms, name, hash_id(name), attribute) if attribute < ATTRIBUTE_CAPACITY else 0
+    if position == NO_POSITION:
+        totals.has_dropped_names = True
+        return NO_INDEX
+    attributes.name_positions[attribute] = position
+    attributes.value_counts[attribute] = attributes.columns[attribute].value_count
+    load_popular_cells(attributes, attribute, numbers)
+    order_memory()
+    totals.attribute_count += 1
+    return attribute
 
 
-@compile_helper
-def _intern_name(attributes: Attributes, name: Bytes) -> int:
-    position, number = find_position(attributes.terms, name, hash_id(name)), attributes.totals.attribute_count
-    if position == NO_POSITION and get_encoded_size(name) > ID_HEADER_SIZE:
-        if number < MAX_ATTRIBUTE_COUNT:
-            position = add_node(attributes.terms, name, hash_id(name), number)
-            attributes.name_positions[number] = position
-            order_memory()
-        attributes.totals.attribute_count += position != NO_POSITION
-        attributes.totals.has_dropped_names |= position == NO_POSITION
-    return NO_INDEX if position == NO_POSITION else get_node(attributes.terms, position).value
+@compile_entry
+def load_built_names(attributes: Attributes, names: Bytes, count: int, numbers: Array[UInt32]) -> None:
+    for _ in range(count):
+        _intern_name(attributes, names, numbers)
+        names = names[get_encoded_size(names) :]
+
+
+@compile_entry
+def load_registered_items(live: LiveState, item_ids: Bytes, count: int) -> None:
+    for row in range(count):
+        if row % _PREFETCHED_ID_COUNT == 0:
+            prefetch_new_items(live.items, item_ids, min(_PREFETCHED_ID_COUNT, count - row))
+        intern_new_item(live.items, item_ids)
+        item_ids = item_ids[get_encoded_size(item_ids) :]
+
+
+def load_built_attributes(shard: Shard, max_bytes: float) -> None:
+    """Call this before any write, because the files have the keys of the first new items.
+
+    If their IDs exceed `max_bytes`, no further item gets a key.
+    """
+    files, attributes, items = AttributeFiles(shard.files.files), shard.live.attributes, shard.live.items
+    names = Array[int](UInt8, encode_ids(Rows.from_buffers([name.encode() for name in files.names])))
+    load_built_names(attributes, names, len(files.names), Array(UInt32, np.empty(MAX_VALUE_COUNT, np.uint32)))
+    usage, total_count = items.new_keys.arena.usage, 0
+    for arrays in files.cell_files:
+        first_key, end_key = arrays[KEYS_ARRAY][2:].tolist()
+        total_count += (count := end_key - first_key)
+        usage.is_full |= count > 0 and usage.size + arrays[IDS_ARRAY].nbytes + _BYTES_PER_ID * count > max_bytes
+        load_registered_items(shard.live, Array(UInt8, arrays[IDS_ARRAY]), count)
+    for attribute, shape in enumerate(files.shapes):
+        is_incomplete = shape.is_incomplete or items.totals.new_count < total_count
+        attributes.totals.incomplete_attributes |= int(is_incomplete) << attribute
 
 
 @compile_helper
 def _intern_value(attributes: Attributes, attribute: int, term: Bytes) -> int:
-    position, number = find_position(attributes.terms, term, hash_id(term)), attributes.value_counts[attribute]
-    if position == NO_POSITION and number < MAX_DISTINCT_VALUES:
-        code = attribute << NUMBER_BITS | number
-        # An arena that refuses the members also refuses the node.
-        previous_size = attributes.terms.arena.usage.size
-        attributes.member_positions[code] = allocate_bytes(attributes.terms.arena, MEMBER_RECORD_SIZE)
-        position = add_node(attributes.terms, term, hash_id(term), code)
-        if position != NO_POSITION:
-            get_member_header(attributes, code).value_size = attributes.terms.arena.usage.size - previous_size
-            attributes.value_counts[attribute] += 1
-    return NO_INDEX if position == NO_POSITION else get_node(attributes.terms, position).value % MAX_DISTINCT_VALUES
+    number = find_value(attributes, attribute, term)
+    if number != NO_INDEX or attributes.value_counts[attribute] == MAX_DISTINCT_VALUES:
+        return number
+    number = attributes.value_counts[attribute]
+    if add_node(attributes.terms, term, hash_id(term), number) == NO_POSITION:
+        return NO_INDEX
+    attributes.value_counts[attribute] += 1
+    return number
 
 
 @compile_helper
-def _resolve_names(attributes: Attributes, rows: AttributeRows) -> None:
-    name = rows.names.encoded_texts
-    for index in range(len(rows.names.numbers)):
-        rows.names.numbers[index], name = _intern_name(attributes, name), name[get_encoded_size(name) :]
-
-
-@compile_inline
-def _get_number(column: DictionaryColumn, row: int) -> int:
-    return column.numbers[column.indexes[min(row, len(column.indexes) - 1)]]
-
-
-@compile_helper
-def _select_rows(attributes: Attributes, rows: AttributeRows) -> None:
-    """Of older rows, select only each cell's last one, so that a new version holds no replaced value."""
-    for row in range(len(rows.items.indexes) - 1, -1, -1):
-        key, attribute, is_needed = _get_number(rows.items, row), _get_number(rows.names, row), True
-        if rows.is_older and key != NO_INDEX and attribute != NO_INDEX:
-            is_needed = not is_bit_set(attributes.replayed_cells, attributes.column_length * attribute + key)
-            set_bit(attributes.replayed_cells, attributes.column_length * attribute + key, True)
-        rows.is_row_needed[row] = is_needed
-        for index in range(rows.term_offsets[row], rows.term_offsets[row + 1] if is_needed else 0):
-            rows.is_term_needed[rows.terms.indexes[index]] = True
-
-
-@compile_helper
-def _resolve_terms(attributes: Attributes, rows: AttributeRows) -> None:
-    term = rows.terms.encoded_texts
-    for index in range(len(rows.terms.numbers)):
-        attribute = rows.names.numbers[rows.term_names[index]] if rows.is_term_needed[index] else NO_INDEX
-        rows.terms.numbers[index] = NO_INDEX if attribute == NO_INDEX else _intern_value(attributes, attribute, term)
+def _resolve_texts(live: LiveState, rows: AttributeRows) -> None:
+    attributes, names, keys, numbers = live.attributes, rows.names.numbers, rows.items.numbers, rows.terms.numbers
+    name, item_id, term = rows.names.encoded_texts, rows.items.encoded_texts, rows.terms.encoded_texts
+    for index in range(len(names)):
+        is_used = rows.is_name_used[index]
+        names[index] = _intern_name(attributes, name, rows.numbers) if is_used else find_name(attributes, name)
+        name = name[get_encoded_size(name) :]
+    for index in range(len(keys)):
+        node = rows.nodes[index]
+        keys[index] = intern_new_item(live.items, item_id) if node.index == NO_INDEX else node.index
+        item_id = item_id[get_encoded_size(item_id) :]
+    for index in range(len(numbers)):
+        attribute = names[rows.term_names[index]]
+        numbers[index] = NO_INDEX if attribute == NO_INDEX else _intern_value(attributes, attribute, term)
         term = term[get_encoded_size(term) :]
 
 
 @compile_helper
-def _encode_cell(attributes: Attributes, rows: AttributeRows, row: int) -> int:
-    indexes, encoded_set = rows.terms.indexes[rows.term_offsets[row] : rows.term_offsets[row + 1]], rows.encoded_set
-    words, word_count, max_number = as_uint32(encoded_set[ID_HEADER_SIZE:]), BITMAP_WORD_COUNT, 0
-    fill_array(encoded_set[: ID_HEADER_SIZE + 4 * BITMAP_WORD_COUNT], 0)
-    for index in range(min(len(indexes), MAX_VALUE_COUNT)):
-        number = rows.terms.numbers[indexes[index]]
-        max_number = max(max_number, number)
-        if number < BITMAP_VALUE_COUNT:
-            words[number >> 5] |= 1 << (number & 31)
-        else:
-            words[word_count], word_count = number, word_count + 1
-    if max_number == NO_INDEX or len(indexes) > MAX_VALUE_COUNT:
-        return UNKNOWN_CELL
-    if max_number < MASK_VALUE_COUNT:
-        return words[0]
-    if len(indexes) == 1:
-        return SINGLE_CELL + max_number
-    as_uint16(encoded_set)[0] = 4 * word_count
-    set_hash = hash_id(encoded_set)
-    position = find_position(attributes.sets, encoded_set, set_hash)
-    if position == NO_POSITION:
-        position = add_node(attributes.sets, encoded_set, set_hash, 0)
-        if position != NO_POSITION:  # No cell has the set yet.
-            attributes.totals.replaced_bytes += get_node_size(attributes.sets, position)
-    return SET_CELL + position
-
-
-@compile_inline
-def _count_set_cells(attributes: Attributes, cell: int, difference: int) -> None:
-    if cell > UNKNOWN_CELL:
-        node = get_node(attributes.sets, cell - SET_CELL)
-        if node.value == 0 or node.value + difference == 0:
-            attributes.totals.replaced_bytes -= difference * get_node_size(attributes.sets, cell - SET_CELL)
-        node.value += difference
+def _sort_numbers(rows: AttributeRows, row: int) -> Array[UInt32]:
+    """Return the ascending numbers of a row's values. The last is NO_INDEX if a value did not fit."""
+    indexes, numbers = rows.terms.indexes[rows.term_offsets[row] : rows.term_offsets[row + 1]], rows.numbers
+    for count in range(min(len(indexes), MAX_VALUE_COUNT)):
+        index, number = count, rows.terms.numbers[indexes[count]] if len(indexes) <= MAX_VALUE_COUNT else NO_INDEX
+        while index > 0 and numbers[index - 1] > number:
+            numbers[index], index = numbers[index - 1], index - 1
+        numbers[index] = number
+    return numbers[: min(len(indexes), MAX_VALUE_COUNT)]
 
 
 @compile_helper
-def _update_members(live: LiveState, rows: AttributeRows, attribute: int, key: int, previous_cell: int) -> None:
-    attributes, values, first_code = live.attributes, rows.values, attribute << NUMBER_BITS
-    cell, key_count = get_column(attributes, attribute)[key], live.items.known_count + live.items.totals.new_count
-    for index in range(list_values(attributes, previous_cell, values)):
-        if not has_value(attributes, cell, values[index]):
-            remove_member(attributes, first_code + values[index], key, key_count)
-    for index in range(list_values(attributes, cell, values)):
-        if not has_value(attributes, previous_cell, values[index]):
-            add_member(attributes, first_code + values[index], key, rows.popular_items)
+def _encode_cell(attributes: Attributes, numbers: Array[UInt32], encoded_set: Bytes) -> int:
+    max_number, mask = numbers[len(numbers) - 1] if len(numbers) else 0, 0
+    if max_number == NO_INDEX:
+        return UNKNOWN_CELL
+    if max_number < MASK_VALUE_COUNT:
+        for index in range(len(numbers)):
+            mask |= 1 << numbers[index]
+        return mask
+    if len(numbers) == 1:
+        return SINGLE_CELL + max_number
+    write_set(encoded_set, numbers)
+    position = find_position(attributes.sets, encoded_set, hash_id(encoded_set))
+    if position == NO_POSITION:
+        position = add_node(attributes.sets, encoded_set, hash_id(encoded_set), 0)
+    return UNKNOWN_CELL if position == NO_POSITION else LIVE_SET_CELL + position
+
+
+@compile_helper
+def _open_page(attributes: Attributes, attribute: int, key: int) -> int:
+    """Return the position of the page with the cell of `key`. It is `unknown_page` if the arena is full."""
+    totals, positions = attributes.totals, get_page_positions(attributes, attribute)[key // PAGE_LENGTH :]
+    if positions[0] == NO_POSITION:
+        position = allocate_bytes(attributes.terms.arena, 4 * PAGE_LENGTH)
+        for index in range(PAGE_LENGTH if position != NO_POSITION else 0):
+            get_page(attributes, position)[index] = read_cell(attributes, attribute, key - key % PAGE_LENGTH + index)
+        totals.incomplete_attributes |= int(position == NO_POSITION) << attribute
+        totals.paged_attributes |= 1 << attribute
+        order_memory()
+        positions[0] = totals.unknown_page if position == NO_POSITION else position
+    return positions[0]
+
+
+@compile_helper
+def _update_members(live: LiveState, attribute: int, key: int, old: Array[UInt32], new: Array[UInt32]) -> None:
+    """`old` and `new` are the ascending numbers of the item's values."""
+    key_count, old_index, new_index = live.items.known_count + live.items.totals.new_count, 0, 0
+    while old_index < len(old) or new_index < len(new):
+        old_number = old[old_index] if old_index < len(old) else NO_INDEX
+        new_number = new[new_index] if new_index < len(new) else NO_INDEX
+        if old_number < new_number:
+            remove_member(live.attributes, get_value_code(attribute, old_number), key, key_count)
+        elif new_number < old_number:
+            add_member(live.attributes, get_value_code(attribute, new_number), key)
+        old_index, new_index = old_index + (old_number <= new_number), new_index + (new_number <= old_number)
 
 
 @compile_inline
@@ -190,7 +228,7 @@ def _announce_change(attributes: Attributes, key: int) -> None:
 
 @compile_helper
 def _begin_change(attributes: Attributes, key: int, attribute: int, previous_cell: int) -> None:
-    """Filters with several clauses see the item's previous cells until another key is announced."""
+    """Filters of several attributes see the item's previous cells until another key is announced."""
     totals = attributes.totals
     if totals.change & NO_INDEX != key:
         _announce_change(attributes, NO_INDEX)
@@ -202,34 +240,38 @@ def _begin_change(attributes: Attributes, key: int, attribute: int, previous_cel
     _announce_change(attributes, key)
 
 
+@compile_helper
+def _apply_row(live: LiveState, rows: AttributeRows, attribute: int, key: int, numbers: Array[UInt32]) -> None:
+    attributes, previous_cell = live.attributes, read_cell(live.attributes, attribute, key)
+    previous = rows.previous_numbers[: list_values(attributes, attribute, key, previous_cell, rows.previous_numbers)]
+    is_unchanged = len(numbers) == len(previous) and previous_cell != UNKNOWN_CELL
+    for index in range(len(numbers) if is_unchanged else 0):
+        is_unchanged &= numbers[index] == previous[index]
+    if is_unchanged:
+        return
+    position = _open_page(attributes, attribute, key)
+    if position == attributes.totals.unknown_page:
+        return
+    cell = _encode_cell(attributes, numbers, rows.encoded_set)
+    attributes.totals.incomplete_attributes |= int(cell == UNKNOWN_CELL) << attribute
+    _begin_change(attributes, key, attribute, previous_cell)
+    get_page(attributes, position)[key % PAGE_LENGTH] = cell
+    _update_members(live, attribute, key, previous, numbers[: 0 if cell == UNKNOWN_CELL else len(numbers)])
+    rank = get_popular_rank(attributes, key)
+    if rank < len(attributes.popular_items):
+        set_popular_cell(attributes, attribute, rank, cell, rows.numbers)
+
+
 @compile_entry
 def apply_attribute_rows(live: LiveState, rows: AttributeRows) -> None:
-    attributes = live.attributes
-    _resolve_names(attributes, rows)
-    _resolve_items(live, rows)
-    _select_rows(attributes, rows)
-    _resolve_terms(attributes, rows)
+    _resolve_texts(live, rows)
     for row in range(len(rows.items.indexes)):
-        column_start = attributes.column_length * _get_number(rows.names, row + _PREFETCH_DISTANCE)
-        prefetch_element(attributes.cells, column_start + _get_number(rows.items, row + _PREFETCH_DISTANCE))
-        key, attribute = _get_number(rows.items, row), _get_number(rows.names, row)
-        if attribute == NO_INDEX or not rows.is_row_needed[row]:
-            continue
-        if key == NO_INDEX:  # The arena of item IDs is full.
-            attributes.totals.incomplete_attributes |= 1 << attribute
-            continue
-        cells, cell = get_column(attributes, attribute), _encode_cell(attributes, rows, row)
-        if cell == UNKNOWN_CELL:
-            attributes.totals.incomplete_attributes |= 1 << attribute
-        previous_cell = cells[key]
-        if cell != previous_cell:
-            _begin_change(attributes, key, attribute, previous_cell)
-            cells[key] = cell
-            _update_members(live, rows, attribute, key, previous_cell)
-            _count_set_cells(attributes, cell, 1)
-            _count_set_cells(attributes, previous_cell, -1)
-            attributes.totals.has_replaced_unknown_cell |= previous_cell == UNKNOWN_CELL
-    _announce_change(attributes, NO_INDEX)
+        key, attribute = rows.items.numbers[rows.items.indexes[row]], rows.names.numbers[rows.names.indexes[row]]
+        if attribute != NO_INDEX and key == NO_INDEX:  # The arena of item IDs is full.
+            live.attributes.totals.incomplete_attributes |= 1 << attribute
+        elif attribute != NO_INDEX:
+            _apply_row(live, rows, attribute, key, _sort_numbers(rows, row))
+    _announce_change(live.attributes, NO_INDEX)
 
 
 def _encode_column(texts: pa.Array) -> tuple[DictionaryColumn, Rows]:
@@ -243,18 +285,7 @@ def _encode_column(texts: pa.Array) -> tuple[DictionaryColumn, Rows]:
     ), dictionary
 
 
-def _write_rows(live: LiveState, rows: AttributeRows) -> None:
-    attributes, previous_count = live.attributes, live.attributes.totals.attribute_count
-    if attributes.totals.change == 0:
-        ranks, popular_items = attributes.popular_ranks.values, rows.popular_items.values
-        ranks[popular_items[::-1] % len(ranks)] = np.arange(len(popular_items), 0, -1)
-    apply_attribute_rows(live, rows)
-    columns = attributes.cells.values.view(np.uint8).reshape(MAX_ATTRIBUTE_COUNT, -1)
-    for column in columns[previous_count : attributes.totals.attribute_count]:
-        allocate_huge_pages(column[: round(4 * live.items.known_count / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
-
-
-def prepare_attribute_rows(shard: Shard, table: pa.Table, is_older: bool) -> Callable[[], None]:
+def prepare_attribute_rows(shard: Shard, table: pa.Table) -> Callable[[], None]:
     """Return the write of `table`. A filter sees all or none of the changes of an item's adjacent rows."""
     names, values = table["attribute"].combine_chunks(), table["values"].combine_chunks()
     lengths = values.value_lengths().to_numpy()
@@ -268,14 +299,11 @@ def prepare_attribute_rows(shard: Shard, table: pa.Table, is_older: bool) -> Cal
         items=items,
         nodes=Array(Node, shard.find_nodes(ITEM_IDS, item_ids)),
         names=name_column,
+        is_name_used=Array(bool, np.bincount(term_names, minlength=len(name_column.numbers)) > 0),
         terms=terms,
         term_names=Array(UInt32, term_names),
         term_offsets=Array(int, compute_offsets(lengths)),
-        popular_items=shard.graph.popular_items,
-        is_older=is_older,
-        is_row_needed=Array(bool, np.empty(len(lengths), bool)),
-        is_term_needed=Array(bool, np.zeros(len(term_names), bool)),
-        encoded_set=Array(UInt8, np.zeros(_MAX_SET_SIZE, np.uint8)),
-        values=Array(UInt32, np.empty(MAX_VALUE_COUNT, np.uint32)),
+        encoded_set=Array(UInt8, np.zeros(MAX_SET_SIZE, np.uint8)),
+        **{name: Array(UInt32, np.empty(MAX_VALUE_COUNT, np.uint32)) for name in ("numbers", "previous_numbers")},
     )
-    return lambda: _write_rows(shard.live, rows)
+    return lambda: apply_attribute_rows(shard.live, rows)

@@ -8,12 +8,13 @@ import math
 import numpy as np
 
 from coengage.jit.arrays import as_uint32
-from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.intrinsics import compile_helper, compile_inline, to_int64
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Int32, UInt8, UInt32
 from coengage.jit.vectors import LANE_COUNT, load_vector, number_lanes, replace_lanes, store_vector
 from coengage.live.items import LiveItems, is_bit_set
-from coengage.retrieval.attributes.matching import filter_entries
+from coengage.retrieval.attributes.conditions import get_filtered_attributes
+from coengage.retrieval.attributes.matching import filter_by_attributes, filter_entries
 from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.requests import DEFAULT_COUNT
@@ -33,13 +34,27 @@ def create_head_bitmap(graph: Graph, items: LiveItems) -> Bytes:
 
 @compile_helper
 def remove_mismatches(context: Context, request: RequestState, start: int) -> None:
-    """Remove the staged entries from `start` on that the request's `filter` or `exclude_filter` rejects."""
+    """Remove the staged entries from `start` on that the request's filters, or the limits reached so far, reject."""
     accumulator, first_list_length = context.accumulator, max(request.first_list_end - start, 0)
-    if context.conditions.clause_count != 0:
+    if get_filtered_attributes(context.conditions) != 0:
         keys, values, length = accumulator.keys[start:], accumulator.values[start:], accumulator.end - start
         count, first_list_count = filter_entries(context.conditions, keys, values, length, first_list_length)
         accumulator.end = start + count
         request.first_list_end -= first_list_length - first_list_count
+
+
+@compile_helper
+def remove_limited_candidates(context: Context) -> None:
+    """Remove the summed candidates with a value that has reached its `max_per_value`."""
+    accumulator, conditions, count = context.accumulator, context.conditions, 0
+    keys, positions, scores = accumulator.selected, accumulator.sort_keys, accumulator.scores
+    for position in range(1, accumulator.end):
+        keys[count], positions[count] = accumulator.keys[position], position
+        count += scores[position] >= 0
+        accumulator.values[position], scores[position] = scores[position], -1
+    attributes = conditions.limited_attributes & conditions.rejected.attributes
+    for row in range(filter_by_attributes(conditions, attributes, keys, positions, count, to_int64(0))[0]):
+        scores[positions[row]] = accumulator.values[positions[row]]
 
 
 @compile_helper

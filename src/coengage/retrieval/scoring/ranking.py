@@ -5,16 +5,16 @@ of deeper reads, and the fallback's fill. No tier depends on `count`, so a respo
 larger count.
 """
 
+from coengage.index.attributes.columns import MAX_MEMBER_COUNT
 from coengage.index.histories import get_seen_items
-from coengage.jit.arrays import order_memory
-from coengage.jit.intrinsics import compile_helper
+from coengage.jit.arrays import as_bytes, fill_array, order_memory
+from coengage.jit.intrinsics import compile_helper, to_int64
 from coengage.jit.types import Array, UInt32
 from coengage.live.id_map import NO_POSITION
 from coengage.live.items import is_bit_set
 from coengage.live.user_events import MAX_BLOCK_COUNT, get_block, get_block_keys
 from coengage.retrieval.attributes.conditions import are_conditions_current, resolve_conditions
-from coengage.retrieval.attributes.matching import admit_entries, list_limited_values
-from coengage.retrieval.attributes.members import MAX_MEMBER_COUNT
+from coengage.retrieval.attributes.matching import admit_entries, copy_popular_candidates
 from coengage.retrieval.completeness import lacks_records
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
 from coengage.retrieval.planning import resolve_added_items
@@ -24,23 +24,29 @@ from coengage.retrieval.scoring.accumulator import (
     label_entries,
     reset_accumulator,
     stage_keys,
-    stage_weighted_keys,
     sum_entries,
 )
 from coengage.retrieval.scoring.features import CANDIDATE_COUNT
-from coengage.retrieval.scoring.filters import remove_mismatches, select_filtered
+from coengage.retrieval.scoring.filters import remove_limited_candidates, remove_mismatches, select_filtered
 from coengage.retrieval.scoring.fusion import is_rescored, select_rescored
 from coengage.retrieval.scoring.head_limit import append_queued_items, append_within_head_limit, clear_head_queue
-from coengage.retrieval.scoring.item_order import sort_by_item
+from coengage.retrieval.scoring.item_order import sort_entries_by_item
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT, TOTAL_SCORE, get_result_position
 from coengage.retrieval.sources import item_lists, popular
 from coengage.retrieval.sources.table import MAX_SOURCE_ENTRIES, stage_sources, sum_source_weights
-from coengage.retrieval.sources.value_lists import SCAN_LIMIT, get_value_list, prepare_value_lists, stage_members
+from coengage.retrieval.sources.value_lists import (
+    SCAN_LIMIT,
+    get_value_list,
+    list_built_members,
+    prepare_value_lists,
+    stage_added_members,
+)
 
 BUDGET_GROWTH = 4
 _NARROW_BUDGET_FACTOR = 2
-_MIN_FILL_SURPLUS = 256  # Replaces the items that are excluded, or among the results already.
-assert max(MAX_SOURCE_ENTRIES, MAX_MEMBER_COUNT) + MAX_EXCLUSIONS < MAX_ENTRIES
+_FILL_STEP = 512  # Entries that the fill filters at a time.
+_MIN_FILL_LENGTH = 32
+assert max(MAX_SOURCE_ENTRIES, 2 * MAX_MEMBER_COUNT) + MAX_EXCLUSIONS < MAX_ENTRIES
 
 
 @compile_helper
@@ -113,7 +119,7 @@ def _select_candidates(context: Context, request: RequestState, max_count: int) 
 @compile_helper
 def _append_within_limits(context: Context, request: RequestState) -> None:
     """Take the best CANDIDATE_COUNT at a time, for any count."""
-    accumulator, conditions = context.accumulator, context.conditions
+    accumulator, checked_count = context.accumulator, context.conditions.rejected.code_count
     while True:
         length = _select_candidates(context, request, CANDIDATE_COUNT)
         _admit_candidates(context, request, length)
@@ -121,9 +127,9 @@ def _append_within_limits(context: Context, request: RequestState) -> None:
             return
         for rank in range(length):
             accumulator.scores[get_result_position(accumulator, rank)] = -1
-        for position in range(1, accumulator.end if conditions.limited_attributes != 0 else 0):
-            if accumulator.scores[position] >= 0 and list_limited_values(conditions, accumulator.keys[position]) < 0:
-                accumulator.scores[position] = -1
+        if checked_count != context.conditions.rejected.code_count:
+            checked_count = context.conditions.rejected.code_count
+            remove_limited_candidates(context)
 
 
 @compile_helper
@@ -148,43 +154,78 @@ def _append_rescored_tier(context: Context, request: RequestState) -> None:
 
 
 @compile_helper
-def _append_fill(context: Context, request: RequestState, is_ordered: bool) -> None:
-    """Append the staged entries, whose values are zero."""
-    remove_mismatches(context, request, 1)
-    if not is_ordered:
-        sort_by_item(context.accumulator, context.live.items)
-    label_entries(context.accumulator, 1, FALLBACK)
+def _append_fill(context: Context, request: RequestState, min_length: int) -> int:
+    """Append the staged entries in their order, once there are `min_length`. Return the next `min_length`.
+
+    That grows, because each call stages all exclusions.
+    """
+    accumulator = context.accumulator
+    if accumulator.end <= min_length or request.result_count == request.options.count:
+        return min_length
+    fill_array(as_bytes(accumulator.values[: accumulator.end]), 0)
+    label_entries(accumulator, 1, FALLBACK)
     _sum_candidates(context, request)
     _append_tier(context, request)
+    reset_accumulator(accumulator)
+    return min(max(2 * min_length, _MIN_FILL_LENGTH), MAX_MEMBER_COUNT)
 
 
 @compile_helper
-def _fill_from_list(context: Context, request: RequestState, keys: Array[UInt32]) -> None:
-    start, length = 0, request.options.count - request.result_count + _MIN_FILL_SURPLUS
-    while start < len(keys) and request.result_count < request.options.count:
-        reset_accumulator(context.accumulator)
-        stage_weighted_keys(context.accumulator, keys[start : start + length], context.popular.weights[:0], 0.0)
-        _append_fill(context, request, True)
-        start, length = start + length, min(BUDGET_GROWTH * length, MAX_MEMBER_COUNT)
+def _fill_from_list(context: Context, request: RequestState, keys: Array[UInt32], min_length: int) -> int:
+    for row in range(0, len(keys), _FILL_STEP):
+        if request.result_count == request.options.count:
+            break
+        start = context.accumulator.end
+        stage_keys(context.accumulator, keys[row : row + _FILL_STEP])
+        remove_mismatches(context, request, start)
+        min_length = _append_fill(context, request, min_length)
+    return min_length
+
+
+@compile_helper
+def _fill_from_members(context: Context, request: RequestState, code: int, min_length: int) -> int:
+    min_length = _fill_from_list(context, request, list_built_members(context, code), min_length)
+    if request.result_count < request.options.count:
+        start = context.accumulator.end
+        stage_added_members(context, code)
+        remove_mismatches(context, request, start)
+        sort_entries_by_item(context.accumulator, context.live.items, start)
+    return _append_fill(context, request, min_length)
+
+
+@compile_helper
+def _fill_from_popular_items(context: Context, request: RequestState, min_length: int) -> None:
+    """Read on after `context.popular`."""
+    accumulator = context.accumulator
+    end = min(SCAN_LIMIT + context.live.items.totals.blocked_count, len(context.graph.popular_items))
+    for rank in range(popular.MAX_LENGTH, end, _FILL_STEP):
+        if request.result_count == request.options.count:
+            break
+        start, end_rank = accumulator.end, min(rank + _FILL_STEP, end)
+        accumulator.end += copy_popular_candidates(context.conditions, rank, end_rank, accumulator.keys[start:])
+        remove_mismatches(context, request, start)
+        min_length = _append_fill(context, request, min_length)
 
 
 @compile_helper
 def _fill_response(context: Context, request: RequestState) -> None:
     """Read the lists of the filter's values, the trending and the popular list, and the other items of either."""
-    codes = context.value_lists.codes[: context.value_lists.code_count]
+    cache, conditions = context.value_lists, context.conditions
+    codes, min_length = cache.codes[: cache.code_count], request.options.count - request.result_count
+    reset_accumulator(context.accumulator)
+    conditions.first_attributes = ~conditions.first_attributes  # The values' own items need the other attributes first.
     for row in range(len(codes)):
-        _fill_from_list(context, request, get_value_list(context.value_lists, codes[row]))
-    if len(codes) == 0 or context.value_lists.has_unlisted_items:
+        min_length = _fill_from_list(context, request, get_value_list(cache, codes[row]), min_length)
+    conditions.first_attributes = ~conditions.first_attributes
+    if cache.has_unlisted_items:
         for fill in (context.trending, context.popular):
-            _fill_from_list(context, request, fill.keys[: fill.length])
+            min_length = _fill_from_list(context, request, fill.keys[: fill.length], min_length)
+    conditions.first_attributes = ~conditions.first_attributes
     for row in range(len(codes)):
-        if request.result_count < request.options.count:
-            reset_accumulator(context.accumulator)
-            stage_members(context, codes[row])
-            _append_fill(context, request, False)
-    if len(codes) == 0 and context.popular.length == popular.MAX_LENGTH:
-        end = SCAN_LIMIT + context.live.items.totals.blocked_count
-        _fill_from_list(context, request, context.graph.popular_items[popular.MAX_LENGTH : end])
+        min_length = _fill_from_members(context, request, codes[row], min_length)
+    if conditions.required.attributes == 0 and context.popular.length == popular.MAX_LENGTH:
+        _fill_from_popular_items(context, request, min_length)
+    _append_fill(context, request, to_int64(1))
 
 
 @compile_helper

@@ -127,7 +127,7 @@ def update_aggregates(
     def merge_segments(
         segments: list[Segment], after_offset: int, unread_offset: int, skip_damaged: bool = False
     ) -> None:
-        part = replace(cut, event_segments=segments, skip_damaged=skip_damaged)
+        part = replace(cut, event_segments=segments, attribute_segments=(), skip_damaged=skip_damaged)
         last_offsets = [segment.last_offset for segment in segments]
         id_bytes = max(sum(segment.decoded_size for segment in segments) - _ROW_BYTES * part.row_count, 0)
         rows = LogRows(part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset, id_bytes)

@@ -5,12 +5,13 @@ import contextlib
 import math
 import time
 import uuid
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import fields, replace
 from functools import partial
 
 import structlog
 
+from coengage.build.attribute_columns import copy_attribute_records
 from coengage.build.executor import Executor, Result
 from coengage.build.executors.attempt_cache import compute_digest
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
@@ -20,6 +21,7 @@ from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.tuning.planning import HoldoutCache
 from coengage.config import Config
 from coengage.core.aggregates import StoredAggregates
+from coengage.core.attribute_records import AttributeRecords
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
@@ -31,6 +33,7 @@ from coengage.log.archive.checkpoint import load_checkpoint
 from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
 from coengage.log.maintenance.merge_space import wait_for_merge_space
+from coengage.log.metadata.attribute_names import mark_names_idle, release_idle_names
 from coengage.log.read.cut import LogCut, open_cut, read_newest_offset
 from coengage.publication.progress import EMPTY_LOG_CAUSE, INPUT_STAGE, BuildError, StageProgress
 from coengage.publication.records import (
@@ -291,6 +294,7 @@ class BuildRunner:
         deadline, graph_age = self._config.build.freshness_deadline, self._switch_driver.get_newest_age() or 0.0
         condition = self._leadership.leader_condition
         rule = await read_published_rule(self._etcd, graphs) if graphs else None
+        await mark_names_idle(self._etcd, build_id)
         async with open_cut(self._config, self._etcd, condition, published_offset, rule, must_backdate) as cut:
             if cut.is_backdated and not must_backdate:
                 self._check_empty_window(cut, cut_clock_time)
@@ -322,6 +326,7 @@ class BuildRunner:
                 is_overdue=graph_age > deadline / 2,
             )
             aggregates = await self._update_aggregates(aggregates_id, update, previous)
+            attribute_records = await self._copy_attribute_records(aggregates_id, cut)
             self.status = replace(self.status, default_event_budget=default_budget)
         is_restored = not graphs and cut.window.after_offset > 0
         had_events = is_restored or (graphs and (graphs[-1].user_count or not graphs[-1].history_complete))
@@ -353,6 +358,7 @@ class BuildRunner:
             event_budget=event_budget,
             budget_scale=budget.scale,
             version_memory=self._choose_version_memory(await read_members(self._etcd)),
+            attribute_records=attribute_records,
             served_node_counts=served_node_counts,
             is_memory_budget=event_budget == memory_budget,
         )
@@ -431,7 +437,7 @@ class BuildRunner:
             return None
         event_budget = self._switch_driver.get_published_graphs()[-1].event_budget
         count = partial(count_nodes, aggregates=stored, config=config, event_budget=event_budget)
-        node_counts = await self._run_stages(directory, count, stored)
+        node_counts = await self._run_stages(directory, count, stored.files)
         self._reset_progress()
         return node_counts
 
@@ -442,12 +448,25 @@ class BuildRunner:
         if previous and len(previous.files) < len(previous.parts):
             try:
                 if restored := await self._load_checkpoint(directory, previous.log_offset):
-                    return await self._run_stages(directory, partial(update, previous=restored), restored)
+                    return await self._run_stages(directory, partial(update, previous=restored), restored.files)
             except FilesLostError:
                 raise
             except (BuildError, UnavailableError) as error:
                 logger.warning("cannot continue from the checkpoint", cause=str(error))
-        return await self._run_stages(directory, partial(update, previous=previous), previous)
+        return await self._run_stages(directory, partial(update, previous=previous), previous.files if previous else ())
+
+    async def _copy_attribute_records(self, directory: str, cut: LogCut) -> AttributeRecords | None:
+        """Unreadable records must not stop the publication of events. Servers then read all records themselves."""
+        part = replace(cut, event_segments=list(cut.attribute_segments), attribute_segments=())
+        size = sum(segment.decoded_size for segment in cut.attribute_segments)
+        copy = partial(copy_attribute_records, config=self._config.build, read_rows=part.read_rows, size=size)
+        try:
+            return await self._run_stages(directory, copy, ())
+        except FilesLostError:
+            raise
+        except BuildError as error:
+            logger.error("cannot read the attribute records", cause=error.cause)
+            return None
 
     async def _load_checkpoint(self, directory: str, published_offset: int) -> StoredAggregates | None:
         checkpoint = (await read_archive_state(self._etcd)).checkpoint
@@ -554,22 +573,26 @@ class BuildRunner:
             version_memory=inputs.version_memory,
             previous=await read_manifest(self._etcd, previous_id, with_export_files=False) if previous_id else None,
             server_addresses=tuple(node.address for node in await list_nodes(self._etcd, "server")),
+            attribute_records=inputs.attribute_records,
             holdout_cache=holdout_cache,
             on_partial_manifest=lambda part: asyncio.run_coroutine_threadsafe(self._announce_files(part), loop),
         )
-        manifest = await self._run_stages(inputs.attempt_id, build, inputs.aggregates, check_deadline, cached_attempts)
+        input_files = [*inputs.aggregates.files, *(inputs.attribute_records.files if inputs.attribute_records else ())]
+        manifest = await self._run_stages(inputs.attempt_id, build, input_files, check_deadline, cached_attempts)
+        if manifest.attribute_offset:
+            await release_idle_names(self._etcd, inputs.build_id, manifest.attribute_names)
         return manifest.model_copy(update={"rows_read": inputs.rows_read})
 
     async def _run_stages(
         self,
         directory: str,
         run: Callable[[Executor], Result],
-        inputs: StoredAggregates | None,
+        input_files: Sequence[FileReference],
         check_deadline: Callable[[Mapping[str, float]], None] = lambda _: None,
         cached_attempts: CachedAttempts | None = None,
     ) -> Result:
         executor = DaskExecutor(self._scheduler, directory, lambda stage: record_stage(stage))
-        executor.require_files(inputs.files if inputs else ())
+        executor.require_files(input_files)
         if cached_attempts is not None:
             executor.enable_resumption(cached_attempts)
         task = asyncio.create_task(executor.run_build(run))

@@ -13,7 +13,7 @@ from coengage.log.tail.tailer import LogChunk
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 _COMPLETE_ACTIVITY_SHARE = 1 / 4  # Of the live memory. Beyond it, the log keeps a sample of the older activities.
-_MIN_FREED_SHARE = 1 / 16  # Of the live memory, or of the attributes' arena. A build for less would be repeated.
+_MIN_FREED_SHARE = 1 / 16  # Of the live memory. A build for less would be repeated.
 
 
 class LiveBudget:
@@ -41,14 +41,14 @@ class LiveBudget:
         return min(self._loaded.live_bytes, max(int(EVENT_SHARE * (self.get_free_bytes() + self.get_event_bytes())), 0))
 
     def get_freeable_bytes(self) -> int:
-        """Return the bytes that the next build frees: events, replaced attribute values and unhidden IDs."""
-        replaced_bytes = self._live.attributes.totals.replaced_bytes + max(self._live.items.totals.unhidden_bytes, 0)
-        return self.get_event_bytes() + replaced_bytes
+        """Return the bytes that the next build frees: events, changes of attributes and unhidden IDs."""
+        attribute_bytes = self._live.attributes.terms.arena.usage.size
+        return self.get_event_bytes() + attribute_bytes + max(self._live.items.totals.unhidden_bytes, 0)
 
     def needs_build(self) -> bool:
-        """Return whether a build would free half of the event limit, or more of the attributes' arena than is free."""
-        arena, replaced_bytes = self._live.attributes.terms.arena, self._live.attributes.totals.replaced_bytes
-        if replaced_bytes >= max(len(arena.data) - arena.usage.size, _MIN_FREED_SHARE * len(arena.data)):
+        """Return whether a build would free half of the event limit, or of the attributes' arena."""
+        arena = self._live.attributes.terms.arena
+        if 2 * arena.usage.size >= len(arena.data):
             return True
         min_bytes = _MIN_FREED_SHARE * min(self._live_memory, self._loaded.live_bytes)
         return self.get_freeable_bytes() >= max(self.get_event_limit() / 2, min_bytes)

@@ -15,8 +15,10 @@ from coengage.live.activities import KEYS_PER_ACTIVITY
 from coengage.live.activity_log import ActivityFrame, ActivityLog
 from coengage.live.pool import PROTECTED_SECONDS
 from coengage.live.removal_backlog import MAX_BACKLOG_BYTES
+from coengage.live.version_size import estimate_version_bytes
 from coengage.live.writer import LiveWriter
 from coengage.log.tail.tailer import LogChunk
+from coengage.retrieval.attributes.updates import load_built_attributes
 from coengage.roles.server.feed.activity_streams import ActivitySender, ActivityService, ActivityStream
 from coengage.roles.server.feed.live_budget import LiveBudget
 from coengage.roles.server.runtime.pacing import Pacer
@@ -29,6 +31,7 @@ _MAX_PENDING_CHUNKS = 3  # A replay decodes, prepares and writes different chunk
 _MIN_OVERLAP_BYTES = 512 << 20  # Of free live memory, which doesn't yet reflect the pending chunks.
 _MAX_INLINE_EVENTS = 20_000  # About 10 ms of work. For less, the switch to a thread is a large part of the cost.
 _MAX_HEAD_COUNT = 1000
+_MAX_REGISTERED_SHARE = 0.75  # Of the live memory, for the IDs of the version's registered items.
 _OVERDUE_SHARE = 0.35  # Of `pool_max_lag`. A stream that is this late changes its replica before responses degrade.
 _logger = structlog.get_logger(__name__)
 
@@ -55,6 +58,8 @@ class LiveFeed:
         self._writer = LiveWriter(loaded.local_shard, resources.event_weights)
         self._writer.set_clock(self._clock.get_time_ms())
         self.budget = LiveBudget(loaded, self._writer.activity_log, version_limit)
+        live_memory = version_limit - estimate_version_bytes(loaded.manifest, loaded.shard)
+        load_built_attributes(loaded.local_shard, _MAX_REGISTERED_SHARE * live_memory)
         # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
         self._previous_read_ms = 0
         self._pending: deque[asyncio.Task[None]] = deque()
@@ -286,9 +291,7 @@ class LiveFeed:
 
     async def _apply_attributes(self, chunk: LogChunk) -> None:
         async with self._prepare_lock:
-            write = await _call(
-                lambda: self._writer.prepare_attributes(chunk.attributes, chunk.has_older_attributes), False
-            )
+            write = await _call(lambda: self._writer.prepare_attributes(chunk.attributes), False)
         await self._write(write)
 
     async def _apply_events(self, chunk: LogChunk, is_inline: bool) -> None:

@@ -67,7 +67,9 @@ class VersionLoader:
             self._live_files[image_path] = _LiveFiles(
                 self._allocator.create_file(f"live-{manifest.build_id}"),
                 SharedFile(f"freshness-{manifest.build_id}", FRESHNESS_BYTES),
-                self._tailer.subscribe(get_shard_slots(shard, manifest.shard_count), manifest.log_offset),
+                self._tailer.subscribe(
+                    get_shard_slots(shard, manifest.shard_count), manifest.log_offset, manifest.attribute_offset
+                ),
                 clock,
             )
         live = self._live_files[image_path]
