@@ -58,6 +58,7 @@ and link its successor from its first paragraph.
 
 ### Memory
 
+- [Attribute columns from the build](decisions/memory/attribute-columns.md)
 - [The capacity model](decisions/memory/capacity-model.md)
 - [Pruned item lists on every server](decisions/memory/pruned-lists.md)
 - [IDs in binary cells](decisions/memory/id-cells.md)
