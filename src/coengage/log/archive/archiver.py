@@ -345,7 +345,7 @@ class Archiver:
         pending_runs = deque(runs)
         while pending_count := len(pending_runs):  # Repeats while runs succeed, with the current deletion segments.
             template = await self._create_purge_request(rule) if isinstance(rule, ErasureState) else rule
-            error = await distribute_runs(self._etcd, pending_runs, addresses, merge_run)
+            error = await distribute_runs(pending_runs, addresses, merge_run)
             if len(pending_runs) == pending_count:
                 raise error or UnavailableError("no storage node answers")
         return outputs

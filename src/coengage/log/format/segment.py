@@ -210,17 +210,21 @@ def _mark_omitted_rows(block: Block, row_count: int) -> NDArray[np.bool_]:
 
 
 class MergedSegmentEncoder:
-    """Encodes a merged segment in parts, whose slot ranges must be consecutive and cover all slots."""
+    """Encodes a merged segment in parts, whose slot ranges must be disjoint and cover all slots."""
 
     def __init__(self, record_type: RecordType, event_types: tuple[str, ...], block_width: int) -> None:
         self._record_type, self._event_types, self._block_width = record_type, event_types, block_width
-        self._blocks: list[Buffer] = []
+        self._blocks: dict[int, list[Buffer]] = {}  # By first slot.
         self.row_count = self._acknowledged_at = self._max_timestamp = 0
         self._holds_live_events = False
         self._user_id_offsets: list[int | None] = []
 
     def add_rows(self, rows: pa.Table, slots: range) -> None:
-        self._blocks += encode_blocks(rows, self._event_types, slots, self._block_width)
+        self.add_blocks(rows, slots, encode_blocks(rows, self._event_types, slots, self._block_width))
+
+    def add_blocks(self, rows: pa.Table, slots: range, blocks: list[Buffer]) -> None:
+        """Add `rows` that the caller has encoded, so that several threads can encode the parts."""
+        self._blocks[slots.start] = blocks
         self.row_count += len(rows)
         self._acknowledged_at = max(self._acknowledged_at, pc.max(rows["acknowledged_at"]).as_py() or 0)
         self._max_timestamp = max(self._max_timestamp, find_max_timestamp(rows, self._record_type))
@@ -232,8 +236,9 @@ class MergedSegmentEncoder:
     def finish_segment(
         self, name: str, decoded_size: int, first_offset: int, last_offset: int
     ) -> tuple[Segment, list[Buffer]]:
+        blocks = [block for first_slot in sorted(self._blocks) for block in self._blocks[first_slot]]
         segment = Segment(
-            *describe_blocks(name, self._blocks),
+            *describe_blocks(name, blocks),
             event_types=self._event_types,
             stored_type=self._record_type,
             holds_live_events=self._holds_live_events,
@@ -245,7 +250,7 @@ class MergedSegmentEncoder:
             first_user_id_offset=min(filter(None, self._user_id_offsets), default=0),
             max_timestamp=self._max_timestamp,
         )
-        return segment, self._blocks
+        return segment, blocks
 
 
 def encode_merged_segment(name: str, record_type: RecordType, rows: pa.Table) -> tuple[Segment, list[Buffer]]:

@@ -107,7 +107,7 @@ class Compactor:
         segments = (await read_catalog(self._etcd)).event_segments
         oldest = [segment for segment in segments if segment.name not in self._damage.segments][:1]
         pending_runs = deque([segment] for segment in oldest if segment.is_merged)
-        await distribute_runs(self._etcd, pending_runs, addresses, trim_run)
+        await distribute_runs(pending_runs, addresses, trim_run)
         if not pending_runs:
             self._retention.record_trim()
 
@@ -170,7 +170,7 @@ class Compactor:
             if skip_damaged:
                 self._damage.forget_segment(run[0].name)
 
-        error = await distribute_runs(self._etcd, pending_runs, addresses, merge_run)
+        error = await distribute_runs(pending_runs, addresses, merge_run)
         return (error or UnavailableError("no storage node answers")) if pending_runs else None
 
     async def _create_request(

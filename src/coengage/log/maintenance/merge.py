@@ -9,8 +9,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from coengage.core.resources import read_core_count
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
+from coengage.core.tasks import map_concurrently
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.events.schema import EVENT_SCHEMA
 from coengage.log.archive.store import Archive
@@ -20,6 +22,7 @@ from coengage.log.format.segment import (
     MergedSegmentEncoder,
     Segment,
     choose_block_width,
+    encode_blocks,
     unite_event_types,
 )
 from coengage.log.format.tombstones import Tombstones, erase_user_ids, limit_to_listed_events
@@ -28,7 +31,8 @@ from coengage.log.read.intact_reader import IntactBlockReader
 from coengage.log.read.reader import SegmentReader, Window
 from coengage.transport.files.client import FileClient
 
-_SLOTS_PER_STEP = 16  # Only this many slots of the inputs are decoded at a time.
+_SLOTS_PER_STEP = 16  # A thread decodes only this many slots of the inputs at a time.
+_MAX_THREAD_COUNT = 4
 _SINGLE_STEP_BYTES = 32 << 20
 
 
@@ -57,6 +61,11 @@ def _choose_step(request: MergeRequest) -> int:
     return _SLOTS_PER_STEP if request.read_size <= MAX_OLD_SEGMENT_BYTES else 1
 
 
+def _choose_thread_count(request: MergeRequest) -> int:
+    """A node's two merges leave half of its cores to commits and to etcd. Larger steps would take too much memory."""
+    return min(max(read_core_count() // 4, 1), _MAX_THREAD_COUNT) if request.read_size <= MAX_MERGED_BYTES else 1
+
+
 async def merge_segments(
     files: FileClient, storage_nodes: Sequence[str], request: MergeRequest, archive: Archive | None = None
 ) -> tuple[Segment, list[Buffer]]:
@@ -69,8 +78,9 @@ async def merge_segments(
     step = max(block_width, _choose_step(request))
     encoder = MergedSegmentEncoder(record_type, event_types, block_width)
     committed = [segment.committed_rows or CommittedRows(segment.row_count, 0) for segment in inputs]
-    committed_count, checksum = (0, 0) if request.skip_damaged else map(sum, zip(*committed, strict=True))
-    for first_slot in range(0, SLOT_COUNT, step):
+    committed = [CommittedRows(0, 0)] if request.skip_damaged else committed
+
+    async def merge_slots(first_slot: int) -> None:
         slots = range(first_slot, first_slot + step)
         reader = SegmentReader(files, storage_nodes, slots, archive=archive)
         input_reader = (
@@ -80,8 +90,8 @@ async def merge_segments(
         if record_type != RecordType.EVENT:
             rows = await asyncio.to_thread(remove_superseded, record_type, rows)
         elif rows.num_rows:
-            checksum += await asyncio.to_thread(_sum_new_hashes, rows, request)
-            committed_count += len(rows) if request.skip_damaged else 0
+            checksum = await asyncio.to_thread(_sum_new_hashes, rows, request)
+            committed.append(CommittedRows(len(rows) if request.skip_damaged else 0, checksum))
             deletions = await reader.read_deletions(_select_deletion_segments(rows, request), request.hash_key)
             deletions = limit_to_listed_events(deletions, request.complete_offset)
             rows = await asyncio.to_thread(_remove_deleted, rows, deletions, request.hash_key)
@@ -91,11 +101,14 @@ async def merge_segments(
             rows = await asyncio.to_thread(_remove_keys, rows, later_keys)
         if record_type == RecordType.DELETION:
             rows = erase_user_ids(rows, request.retained_offset)
-        await asyncio.to_thread(encoder.add_rows, rows, slots)
+        encoder.add_blocks(rows, slots, await asyncio.to_thread(encode_blocks, rows, event_types, slots, block_width))
+
+    await map_concurrently(merge_slots, range(0, SLOT_COUNT, step), _choose_thread_count(request))
     size = input_size * encoder.row_count // max(input_row_count, 1)
     offsets = inputs[0].first_offset, inputs[-1].last_offset
     segment, blocks = await asyncio.to_thread(encoder.finish_segment, request.name, size, *offsets)
     if record_type == RecordType.EVENT:
+        committed_count, checksum = map(sum, zip(*committed, strict=True))
         segment = msgspec.structs.replace(
             segment,
             committed_rows=CommittedRows(committed_count, checksum % CHECKSUM_MODULUS),

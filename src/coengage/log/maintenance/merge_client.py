@@ -10,9 +10,6 @@ import structlog
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.core.resources import read_core_count, read_memory_limit
-from coengage.etcd.client import EtcdClient
-from coengage.etcd.membership import list_nodes
 from coengage.log.format.segment import Segment
 from coengage.log.maintenance.compaction_plan import MAX_OLD_SEGMENT_BYTES
 from coengage.log.maintenance.merge import MergeRequest
@@ -21,20 +18,12 @@ from coengage.transport.long_requests import send_long_request
 MERGE_PATH = "/v2/log/merges"
 VERIFICATION_PATH = "/v2/log/verifications"
 _MERGE_TIMEOUT = 120.0
-_MIN_MERGE_COUNT, _MAX_MERGE_COUNT = 2, 8  # Per node. Further threads would mostly wait for the GIL.
-_MEMORY_PER_MERGE = 2 << 30
+_MERGES_PER_NODE = 2
 
 logger = structlog.get_logger(__name__)
 
 
-def choose_merge_count() -> int:
-    """Return how many merges this node runs at once. They leave half of its cores to commits and to etcd."""
-    count = min(read_core_count() // 2, read_memory_limit() // _MEMORY_PER_MERGE, _MAX_MERGE_COUNT)
-    return max(count, _MIN_MERGE_COUNT)
-
-
 async def distribute_runs(
-    etcd: EtcdClient,
     pending_runs: deque[list[Segment]],
     addresses: Sequence[str],
     merge_run: Callable[[str, list[Segment]], Awaitable[None]],
@@ -55,12 +44,9 @@ async def distribute_runs(
                 return
 
     # The first node runs the relay, so it gets one run at a time, and only when the others are busy.
-    merge_counts = dict.fromkeys(random.sample(addresses[1:], len(addresses[1:])), _MIN_MERGE_COUNT)
-    if len(pending_runs) > sum(merge_counts.values()):
-        nodes = await list_nodes(etcd, "storage")
-        merge_counts |= {node.address: node.thread_count for node in nodes if node.address in merge_counts}
-    turns = [address for turn in range(_MAX_MERGE_COUNT) for address, count in merge_counts.items() if turn < count]
-    await asyncio.gather(*map(use_node, [*turns, *addresses[:1]]))
+    other_addresses = addresses[1:]
+    ordered_addresses = [*random.sample(other_addresses, len(other_addresses)) * _MERGES_PER_NODE, *addresses[:1]]
+    await asyncio.gather(*map(use_node, ordered_addresses))
     return last_error
 
 

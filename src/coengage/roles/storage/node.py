@@ -10,7 +10,6 @@ from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.log.maintenance.leaderless import run_leaderless_merges
-from coengage.log.maintenance.merge_client import choose_merge_count
 from coengage.log.metadata.status import MERGED_DISK_FAULT
 from coengage.migrations.storage_directory import check_salvage, remove_obsolete_files
 from coengage.publication.store import LEADER_KEY
@@ -88,6 +87,4 @@ async def run_node(config: Config) -> None:
             await repairer.has_caught_up.wait()
             remove_obsolete_files(disk.directory)
             tasks.create_task(run_leaderless_merges(config, etcd, files, LEADER_KEY))
-            await Registration(
-                etcd, config, "storage", get_disk_fault, get_warning=get_link_warning, thread_count=choose_merge_count()
-            ).run()
+            await Registration(etcd, config, "storage", get_disk_fault, get_warning=get_link_warning).run()
