@@ -1,5 +1,6 @@
 """Times `coengage import` of a generated log on a local cluster with an archive, with the CPU time of each role."""
 
+import asyncio
 import contextlib
 import tempfile
 import time
@@ -7,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import click
+import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
@@ -14,8 +16,11 @@ from benchmarks.support.cluster_setup import measure_cpu_seconds
 from benchmarks.support.uuid_population import convert_ids
 from coengage import Client
 from coengage.core.resources import read_core_count
+from coengage.etcd.client import EtcdClient
 from coengage.evaluation.synthetic import Population
 from coengage.events.readers.paths import resolve_location
+from coengage.log.format.segment import Segment
+from coengage.log.metadata.catalog import read_catalog
 from tests.support.cluster import LocalCluster
 from tests.support.s3 import run_s3_server
 from tests.support.waiting import wait_until
@@ -33,16 +38,23 @@ def write_log(location: str, node_count: int, has_uuids: bool) -> None:
         list(pool.map(write_chunk, range(population.chunk_count)))
 
 
+async def read_bundles(cluster: LocalCluster) -> tuple[Segment, ...]:
+    async with EtcdClient(cluster.config) as etcd:
+        return (await read_catalog(etcd)).bundles
+
+
 def measure_import(cluster: LocalCluster, location: str, flags: list[str]) -> None:
     with Client(cluster.url) as client:
         wait_until(lambda: (client.get_status()["log"] or {}).get("archive"), "the leader")
-    cpu_seconds, start_time = measure_cpu_seconds(cluster), time.monotonic()
+    cpu_seconds, start_time = measure_cpu_seconds(cluster), time.time()
     event_count = cluster.run_command("import", location, *flags)["accepted"]
-    seconds, cpu_seconds = time.monotonic() - start_time, measure_cpu_seconds(cluster) - cpu_seconds
+    seconds, cpu_seconds = time.time() - start_time, measure_cpu_seconds(cluster) - cpu_seconds
     nanoseconds = {role: round(value / event_count * 1e9) for role, value in cpu_seconds.items()}
     worker_size = max(psutil.Process(node["pid"]).memory_info().rss for node in cluster.get_nodes("worker"))
     print(f"{flags}: {event_count:,} events in {seconds:.1f} s, {event_count / seconds / 1e6:.1f}M events/s")
     print(f"  CPU-ns per event: {nanoseconds}; a worker has {worker_size >> 20} MiB")
+    if times := [bundle.acknowledged_at / 1000 - start_time for bundle in asyncio.run(read_bundles(cluster))]:
+        print(f"  50%, 90% and all of {len(times)} bundles after {np.percentile(times, [50, 90, 100]).round(1)} s")
 
 
 @click.command(help=__doc__)
