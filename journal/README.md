@@ -30,6 +30,7 @@ and link its successor from its first paragraph.
 - [Holding back a bad graph](decisions/build/quality-gate.md)
 - [Stored aggregates and the event budget](decisions/build/stored-aggregates.md)
 - [Slow, lost and full workers](decisions/build/worker-faults.md)
+- [The cost of `merge` and `aggregate`](decisions/build/aggregate-merges.md)
 - [The pruned product](decisions/build/pruned-product.md)
 - [The workers' transfers](decisions/build/build-transfers.md)
 - [The workers' disk writes](decisions/build/worker-writes.md)

@@ -14,6 +14,7 @@ median rises and the slow worker's own tasks don't stand out. Now:
 
 - The controller pushes the set of healthy workers, and pending transfers leave a removed worker at once.
 - Each heartbeat names the peers for which that worker waited far longer than for the others, with their rates.
+  Release 0.6.0 replaced these reports: [each worker avoids a slow peer by itself](build-transfers.md).
 - A quarantined worker still gets tasks, but no stage waits for them. It is released when they finish in time, instead of
   after a minute.
 - The remaining attempts of a finished stage stop at their next transfer.

@@ -1,6 +1,6 @@
 """Sends and receives TLS records without the GIL.
 
-The `ssl` module acquires the GIL after every received record of 16 KiB, which is ten times slower beside busy threads.
+The `ssl` module acquires the GIL after every received record of 16 KiB, and so waits for every busy thread.
 """
 
 import numpy as np
