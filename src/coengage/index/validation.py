@@ -1,5 +1,7 @@
 """Structural checks of serving files. Request kernels do no bounds checks, so they rely on these."""
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -38,14 +40,16 @@ from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Array, Bytes, UInt8
 
 
-def validate_shard(manifest: Manifest, shard: int, files_path: Path) -> None:
+def validate_shard(manifest: Manifest, shard: int, files_path: Path, thread_count: int = 1) -> None:
     """Raise CorruptFileError unless the shard's files are well-formed and agree with `manifest`."""
     try:
         files = ShardFiles(manifest, shard, files_path)
         _check_common(files, manifest)
         check_attribute_files(AttributeFiles(files.files), files.item_count)
-        for table in range(len(TABLE_NAMES)):
-            _check_table(files, table, manifest, shard)
+        with ThreadPoolExecutor(thread_count, "validation") as pool:
+            for table in range(len(TABLE_NAMES)):
+                _check_coverage(files, table, manifest, shard)
+                list(pool.map(partial(_check_part, files, table), files.get_parts(table)))
     except (LookupError, ValueError) as error:
         raise CorruptFileError(f"shard {shard} of build {manifest.build_id} is malformed: {error}") from error
 
@@ -75,7 +79,7 @@ def _check_common(files: ShardFiles, manifest: Manifest) -> None:
         _require(has_shape and np.all(counts.items < manifest.item_count), "item_counts has a wrong shape or index")
 
 
-def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) -> None:
+def _check_coverage(files: ShardFiles, table: int, manifest: Manifest, shard: int) -> None:
     name, parts, boundaries = TABLE_NAMES[table], files.get_parts(table), files.get_boundaries(table)
     is_replicated = table in (ITEM_IDS, ITEM_LISTS, CLUSTER_LISTS)
     first_index, end_index = (0, boundaries[-1]) if is_replicated else boundaries[shard : shard + 2]
@@ -84,16 +88,20 @@ def _check_table(files: ShardFiles, table: int, manifest: Manifest, shard: int) 
         f"the parts of {name} don't cover the indexes from {first_index} to {end_index}",
     )
     slots = range(SLOT_COUNT) if is_replicated else get_shard_slots(shard, manifest.shard_count)
-    for part in parts:
-        if table in (ITEM_IDS, USER_IDS):
-            first_slot, slot_count = part.arrays["slots"].tolist()
-            _require(slots.start <= first_slot < first_slot + slot_count <= slots.stop, f"{name} has wrong slots")
-            slots = range(first_slot + slot_count, slots.stop)
-            _check_ids(name, part, files.cluster_count)
-        elif table == HISTORIES:
-            _check_histories(name, part, manifest.item_count)
-        else:
-            check_lists(name, part.arrays, part.end_index - part.first_index, files.get_index_count(table))
+    for part in parts if table in (ITEM_IDS, USER_IDS) else ():
+        first_slot, slot_count = part.arrays["slots"].tolist()
+        _require(slots.start <= first_slot < first_slot + slot_count <= slots.stop, f"{name} has wrong slots")
+        slots = range(first_slot + slot_count, slots.stop)
+
+
+def _check_part(files: ShardFiles, table: int, part: FilePart) -> None:
+    name = TABLE_NAMES[table]
+    if table in (ITEM_IDS, USER_IDS):
+        _check_ids(name, part, files.cluster_count)
+    elif table == HISTORIES:
+        _check_histories(name, part, files.item_count)
+    else:
+        check_lists(name, part.arrays, part.end_index - part.first_index, files.get_index_count(table))
 
 
 def _check_histories(name: str, part: FilePart, index_limit: int) -> None:

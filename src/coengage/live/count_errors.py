@@ -17,17 +17,20 @@ _TIME_ERROR, _SUM_ERROR = 1e-3, 4e-5
 _LOG_TOLERANCE = -2 * LOG_UNIT  # A quarter of a count.
 _MIN_TOLERANCE_OCTAVES = -1.0  # Less than one click.
 _OFFSET_STEP = 49471  # 2**16 over the plastic ratio.
+_BLOCK_LENGTH = 1 << 15
 
 
 class CountErrors(Struct):
     total_errors: Array[Int32]  # By counter and half-life, stored like a count: the errors of its live part.
     inexact_keys: Bytes  # A bitmap of the items with a bound above the tolerance.
+    may_have_inexact_key: Bytes  # By _BLOCK_LENGTH keys, so that a search skips most of a large catalog.
 
 
 def create_count_errors(counters: Counters, key_count: int) -> CountErrors:
     return CountErrors(
         total_errors=allocate_array(Int32, SCALE_COUNT * len(counters.items)),
-        inexact_keys=allocate_array(UInt8, key_count // 8 + 4),
+        inexact_keys=allocate_array(UInt8, key_count // 8 + _BLOCK_LENGTH // 8),
+        may_have_inexact_key=allocate_array(UInt8, key_count // _BLOCK_LENGTH + 1),
     )
 
 
@@ -82,6 +85,7 @@ def update_inexact_key(errors: CountErrors, counters: Counters, key: int, has_li
             is_inexact |= error > _get_min_tolerance(counters, scale)
     if is_inexact != was_inexact:
         set_bit(errors.inexact_keys, key, is_inexact)
+        errors.may_have_inexact_key[key // _BLOCK_LENGTH] = 1
     return int(is_inexact) - int(was_inexact)
 
 
@@ -89,12 +93,13 @@ def update_inexact_key(errors: CountErrors, counters: Counters, key: int, has_li
 def clear_accurate_keys(errors: CountErrors, counters: Counters, shard_counts: Array[UInt16]) -> int:
     """Clear `inexact_keys` up to the first whose bound still exceeds the tolerance. Return how many were cleared."""
     cleared_count = 0
-    for index in range(len(errors.inexact_keys)):
-        if errors.inexact_keys[index] == 0:
+    for block in range(len(errors.may_have_inexact_key)):
+        if errors.may_have_inexact_key[block] == 0:
             continue
-        for key in range(8 * index, 8 * index + 8):
+        for key in range(_BLOCK_LENGTH * block, _BLOCK_LENGTH * (block + 1)):
             if is_bit_set(errors.inexact_keys, key):
                 if update_inexact_key(errors, counters, key, shard_counts[key] != 0) == 0:
                     return cleared_count
                 cleared_count += 1
+        errors.may_have_inexact_key[block] = 0
     return cleared_count

@@ -132,7 +132,8 @@ def map_live_state(
         "user_buckets": (UInt32, user_bucket_count, user_bucket_count if 64 * user_count > user_bucket_count else 0),
         "item_buckets": (UInt32, _round_up_to_power_of_two(item_arena_size // _ARENA_BYTES_PER_BUCKET), 0),
         "new_positions": (UInt32, new_item_count, 0),
-        **dict.fromkeys(("hidden", "orphaned", "blocked"), (UInt8, (item_count + new_item_count) // 8 + 4, 0)),
+        **dict.fromkeys(("hidden", "orphaned"), (UInt8, (item_count + new_item_count) // 8 + 4, 0)),
+        "blocked": (UInt8, (item_count + new_item_count) // 8 + 4, item_count // 8),  # Read for each result.
         "deleted_users": (UInt8, user_boundaries[-1] // 8 + 1, 0),
         **{struct.__name__: (struct, 1, 0) for struct in (LiveClock, LiveStatus, ArenaUsage, ItemTotals)},
         "arena": (UInt8, arena_size, 0),

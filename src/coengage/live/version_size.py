@@ -26,6 +26,7 @@ def estimate_table_bytes(user_count: int, item_count: int, shard_count: int) -> 
         + _QUEUE_ENTRY_BYTES * QUEUE_LENGTH * get_item_queue_count(item_count)
         + get_size(ItemCounter) * min(item_count, MAX_COUNTER_COUNT)
         + PRIVATE_BYTES_PER_ITEM * item_count
+        + item_count // 8  # The bitmap of blocked items.
         + get_size(UserActivity) * user_count // shard_count
     )
 

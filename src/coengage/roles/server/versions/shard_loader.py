@@ -75,7 +75,7 @@ class ShardLoader:
             )
             image_path = await resources.enter_async_context(image)
             try:
-                await asyncio.to_thread(validate_shard, manifest, shard, image_path)
+                await asyncio.to_thread(validate_shard, manifest, shard, image_path, self._pacer.choose_thread_count())
             except CorruptFileError as error:
                 raise MalformedGraphError(error) from error
             resources.push_async_callback(self._release_live_state, image_path)
