@@ -63,7 +63,6 @@ and link its successor from its first paragraph.
 - [The capacity model](decisions/memory/capacity-model.md)
 - [Pruned item lists on every server](decisions/memory/pruned-lists.md)
 - [IDs in binary cells](decisions/memory/id-cells.md)
-- [Where a request reads its lists](decisions/memory/read-placement.md)
 - [Declared memory](decisions/memory/declared-memory.md)
 - [Serving files and rounds](decisions/memory/serving-files.md)
 - [Serving from a sealed copy](decisions/memory/shard-image.md)
@@ -72,6 +71,7 @@ and link its successor from its first paragraph.
 
 ### Requests
 
+- [Requests without rounds](decisions/requests/no-rounds.md)
 - [One kernel from socket to socket](decisions/requests/direct-responses.md)
 - [What a server that can't read the log answers](decisions/requests/lagging-server.md)
 - [Overload removes work](decisions/requests/overload.md)
@@ -140,5 +140,6 @@ and link its successor from its first paragraph.
 
 ## Replaced decisions
 
+- [Where a request reads its lists](decisions/memory/read-placement.md)
 - [Recovering an etcd member with an old disk](decisions/storage/old-disk-recovery.md)
 - [A server's memory for live events](decisions/memory/server-memory.md)

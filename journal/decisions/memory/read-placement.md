@@ -1,5 +1,7 @@
 # Where a request reads its lists
 
+[Pruned lists](pruned-lists.md) and [requests without rounds](../requests/no-rounds.md) replaced the hot lists and rounds below.
+
 ## Problem
 
 Release 0.4.0 sharded every list. A request waited for its batch, and then for the slowest of all shards. On separate machines that
