@@ -29,3 +29,22 @@ Three cases were easy to miss.
 - A deletion lists its user's saved events with future timestamps, under a lock. The controller doesn't know a bundle's users, so a
   bundle with such a timestamp waits for every lock. A constant stream of deletions without write IDs can delay it.
 - A user's export pages by offset, so a page can't end within an imported bundle.
+
+## Where the time goes
+
+CPU per event in ns, for 6M generated events in Parquet files on one core. Three runs on a busy machine; the lowest is first.
+
+| Step | Integer IDs | UUIDs |
+| --- | --- | --- |
+| Read and validate, with integers turned into text | 104, 125, 139 | 133, 177, 195 |
+| Checksum and slots | 82, 92, 98 | 128, 147, 155 |
+| Order by slot | 44, 75, 88 | 66, 89, 118 |
+| Encode and compress 256 Parquet blocks | 146, 186, 216 | 213, 222, 311 |
+| **All** | **375, 478, 542** | **549, 654, 750** |
+| Bytes written | 6.7 | 18.3 |
+
+Parquet's reader and writer, with Zstandard, take half of that. They are the limit while the block format stays. The first build
+then needs 730 ns per event to decode, split and sort them, so faster kernels for the other half would save a fifth of the
+time until the events are served. We stopped there.
+
+One file of 96M events and 703 MB became 13 segments, in a process whose peak was 1,369 MiB.

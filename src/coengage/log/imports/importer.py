@@ -178,7 +178,9 @@ class _ImportRun:
             warnings=_add_results(self._job.status, [listing]).warnings,
         )
         bundles = plan_bundles(new_files, thread_count := self._workers.thread_count)
-        await map_concurrently(self._import_bundle, bundles, _TARGET_BUNDLE_COUNT + thread_count)
+        # Enough to keep all threads busy. An earlier mark would let more deletions fall between it and the commit.
+        open_count = _TARGET_BUNDLE_COUNT + 2 * thread_count * len(bundles) // max(sum(map(len, bundles)), 1)
+        await map_concurrently(self._import_bundle, bundles, open_count)
 
     async def _import_bundle(self, tasks: list[Task]) -> None:
         self._archiver.import_directories.add(directory := generate_import_directory())

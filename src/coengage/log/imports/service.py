@@ -24,12 +24,7 @@ from coengage.log.format.tombstones import Tombstones
 from coengage.log.imports.conversion import encode_segments
 from coengage.log.imports.inputs import list_import_files, read_import_files
 from coengage.log.imports.jobs import ImportRequest
-from coengage.log.imports.messages import (
-    CONVERSION_PATH,
-    LISTING_PATH,
-    ConversionRequest,
-    TaskResult,
-)
+from coengage.log.imports.messages import CONVERSION_PATH, LISTING_PATH, ConversionRequest, TaskResult
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.read.reader import SegmentReader
@@ -40,7 +35,7 @@ from coengage.transport.long_requests import create_long_route
 Request = TypeVar("Request")
 Result = TypeVar("Result")
 
-_SEGMENT_MEMORY_SHARE = 1 / 8  # Of `build.task_memory`. Sorting holds a segment twice, and a build may run too.
+_SEGMENT_MEMORY_SHARE = 1 / 8  # Of `build.task_memory`. A task's peak is about four times its segment.
 _task_warnings: contextvars.ContextVar[list[str]] = contextvars.ContextVar("task_warnings")
 
 
