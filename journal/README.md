@@ -110,6 +110,7 @@ and link its successor from its first paragraph.
 
 - [Whose clock decides that an event is old](decisions/storage/cluster-clock.md)
 - [Everything knows its cluster](decisions/storage/cluster-identity.md)
+- [Moves and copies are declared, not detected](decisions/storage/declared-copies.md)
 - [The etcd client and etcd's settings](decisions/storage/etcd-client-and-settings.md)
 - [etcd's database in memory](decisions/storage/etcd-database.md)
 - [Pages, checksums and versions of etcd](decisions/storage/etcd-values-and-versions.md)

@@ -82,6 +82,7 @@ def copy_cluster(directory):
     """Yield a temporary copy of a stopped cluster, so that no run replays the live events of an earlier run."""
     with tempfile.TemporaryDirectory(dir=directory) as copy_directory:
         shutil.copytree(directory / "data", Path(copy_directory, "data"), symlinks=True, copy_function=copy_node_file)
+        run_cli("declare", "copy", Path(copy_directory, "data"))  # A release before 0.6.0 lacks and needs no such step.
         yield Path(copy_directory)
 
 

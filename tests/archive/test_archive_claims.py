@@ -1,6 +1,4 @@
-"""A copy of the storage disks on other machines has the original's paths, so only the archive's claim shows it."""
-
-from unittest.mock import AsyncMock
+"""A clone of the storage disks with the original's paths and machine IDs differs only by the archive's claim."""
 
 import pytest
 
@@ -10,7 +8,6 @@ from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.etcd.client import Delete, Put
 from coengage.log.archive import claim
 from coengage.log.archive.archiver import Archiver
-from coengage.log.archive.state import read_archive_state
 from coengage.log.archive.store import Archive
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.metadata.losses import encode_recovery
@@ -89,33 +86,17 @@ async def test_recovered_copy_never_takes_over_from_an_original_that_it_saw_runn
     assert await log.check_archived_files() == {"user"}
 
 
-async def test_copy_with_its_own_archive_forgets_that_of_a_running_original(log, tmp_path):
-    next_claim = await prepare_copy(log)
+async def test_clone_with_its_own_archive_keeps_the_checkpoint_of_its_original(log, tmp_path):
+    await prepare_copy(log)
+    await log.archive.write_file("checkpoint-1/part", b"aggregates")
     config = override_config(log.config, log={"archive": str(tmp_path)})
     for name in (expected_names := await log.list_archived_names()):
         await Archive(config).write_file(name, await log.archive.read_file(name))
     leader = Archiver(config, log.etcd, log.leader_condition, log.clock)
     await leader._adopt_location(await read_catalog(log.etcd))
-    for _ in range(2):  # An unchanged claim may be this cluster's own, after a return to snapshots.
-        with pytest.raises(UnavailableError, match="delete the copy"):
-            await leader._clean_old_locations()
-    await log.archive.write_file(CLAIM_FILE_NAME, next_claim)
-    await leader._clean_old_locations()
-    assert not (await read_archive_state(log.etcd)).old_locations
+    with pytest.raises(UnavailableError, match="unless another cluster uses it"):
+        await leader._clean_old_locations()
     assert await log.list_archived_names() == expected_names
-
-
-async def test_copy_with_its_own_archive_keeps_the_checkpoint_of_a_stopped_original(log, tmp_path, monkeypatch):
-    assert await log.maintain_archive() is None
-    await log.archive.write_file("checkpoint-1/part", b"aggregates")
-    config = override_config(log.config, log={"archive": str(tmp_path)})
-    with monkeypatch.context() as patch:
-        patch.setattr(claim, "read_original_directories", AsyncMock(return_value=("/original",)))
-        error = await log.maintain_archive(config=config)
-    assert await log.list_archived_names() == {"checkpoint-1/part"}
-    assert "unless another cluster uses it" in error
-    assert await log.maintain_archive(config=config) is None
-    assert not await log.list_archived_names()
 
 
 async def test_copy_with_a_foreign_claim_needs_its_own_backup_destination(log, tmp_path):
@@ -123,8 +104,7 @@ async def test_copy_with_a_foreign_claim_needs_its_own_backup_destination(log, t
     with pytest.raises(InvalidInputError, match="choose a new destination"):
         await back_up(log, tmp_path / "shared")
     assert len(read_backup_events(tmp_path / "shared")) == 10
-    for _ in range(2):
-        await back_up(log, tmp_path / "own")
+    await back_up(log, tmp_path / "own")
     await log.archive.delete_file("owner.json")
     await back_up(log, tmp_path / "shared")
     assert not read_backup_events(tmp_path / "shared")
@@ -147,13 +127,3 @@ async def test_claim_is_renewed_during_a_long_step(log, monkeypatch):
     monkeypatch.setattr(claim, "RENEWAL_INTERVAL", 0.05)
     monkeypatch.setattr(Archiver, "_add_bundle", lambda *_: wait_until_async(has_changed_repeatedly, "renewals"))
     assert await log.maintain_archive() is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrades2-4: such a copy equals a move")
-async def test_copy_on_other_machines_keeps_the_files_of_a_stopped_original(log):
-    await log.add_bundle(10, user_id="user")
-    expected_names = await log.list_archived_names()
-    await log.archive.delete_file(CLAIM_FILE_NAME)  # As with an original of release 0.5.0.
-    await log.delete_user("user")
-    await log.finish_erasure()
-    assert await log.list_archived_names() == expected_names

@@ -1,70 +1,67 @@
-"""A copy of a cluster's disks has the original's cluster ID, so both own the archive."""
+"""A copy of a cluster changes neither the original's archive nor its backups."""
 
+import contextlib
 import shutil
-import tempfile
 
 import pytest
 
-from coengage.cli.directory_history import update_history
 from coengage.core.errors import InvalidInputError
-from coengage.log.metadata.losses import RECOVERIES_PREFIX
-from coengage.roles.storage.recovery import prepare_recovery
 from tests.support.archived_log import ALL_OFFSETS, ArchivedLog, open_empty_log
-from tests.support.backups import back_up
-from tests.support.cluster_storage import StorageCluster
+from tests.support.backups import back_up, read_backup_events
+from tests.support.cluster_copies import check_refusal, read_files, run_declare, run_storage
 from tests.support.event_log import open_log
-from tests.support.waiting import wait_until
 
 
-async def test_deletion_in_a_copy_keeps_the_files_of_the_running_original(tmp_path, request):
-    def create_config():
-        """With sockets, as under `up`, a directory can start on other ports. Their paths must be short."""
-        request.addfinalizer((sockets := tempfile.TemporaryDirectory(dir="/tmp")).cleanup)
-        return {"log": {"archive": str(tmp_path / "archive")}, "cluster": {"etcd_socket_directory": sockets.name}}
+@contextlib.asynccontextmanager
+async def open_archived_log(config):
+    async with open_log(config) as log:
+        yield ArchivedLog(config, log.etcd, log.files, log.writer)
 
-    (tmp_path / "archive").mkdir()
-    with StorageCluster(tmp_path / "original", 1, create_config()) as original:
+
+async def test_copy_on_another_machine_keeps_the_files_of_a_stopped_original(tmp_path):
+    directory, shared = tmp_path / "data", tmp_path / "shared"
+    (shared / "archive").mkdir(parents=True)
+    shared_log, other_machine = {"archive": str(shared / "archive")}, {"machine_id": "second"}
+    with run_storage(directory, log=shared_log, node={"machine_id": "first"}) as original:
         async with open_empty_log(original.config) as log:
             await log.add_bundle(10, user_id="user")
-            expected_names = await log.list_archived_names()
-        original.kill_node(0)
-        shutil.copytree(tmp_path / "original", tmp_path / "copy")
-        original.start_node(0)
-        original.wait_until_ready()
-        with StorageCluster(tmp_path / "copy", 1, create_config()) as copy:
-            async with open_log(copy.config) as base:
-                log = ArchivedLog(copy.config, base.etcd, base.files, base.writer)
-                await log.delete_user("user")
-                for _ in range(3):
-                    await log.compact_log(ALL_OFFSETS)
-                    error = await log.maintain_archive()
-                assert await log.list_archived_names() == expected_names
-                assert "from which it was copied" in error
-                original.kill_node(0)
-                original.get_data_directory(0).rename(tmp_path / "removed")  # That makes the copy a move.
-                await log.finish_erasure()
-                assert "user" not in await log.check_archived_files()
+            await log.archive.write_file("checkpoint-1/part", b"aggregates")
+            await back_up(log, shared / "backup")
+    expected_files = read_files(shared)
+
+    check_refusal(directory, "last ran on another machine", log=shared_log, node=other_machine)
+    run_declare("copy", directory)
+    with run_storage(directory, log=shared_log, node=other_machine) as copy:
+        async with open_archived_log(copy.config) as log:
+            await log.delete_user("user")
+            await log.compact_log(ALL_OFFSETS)
+            assert "its own copy of the archive" in await log.maintain_archive()
+            with pytest.raises(InvalidInputError, match="backup of another cluster"):
+                await back_up(log, shared / "backup")
+
+    shutil.copytree(shared / "archive", tmp_path / "own", ignore=shutil.ignore_patterns("owner.json"))
+    with run_storage(directory, log={"archive": str(tmp_path / "own")}, node=other_machine) as copy:
+        async with open_archived_log(copy.config) as log:
+            await log.finish_erasure()
+            assert not await log.check_archived_files()
+            await back_up(log, tmp_path / "own-backup")
+    assert read_files(shared) == expected_files
 
 
-async def test_one_copied_disk_makes_a_copy_only_with_a_recovery(tmp_path):
+async def test_moved_cluster_keeps_its_archive_and_its_backup_destination(tmp_path):
     (tmp_path / "archive").mkdir()
-    with StorageCluster(tmp_path / "copy", 3, {"log": {"archive": str(tmp_path / "archive")}}) as cluster:
-        directory = cluster.get_data_directory(0)
-        wait_until((directory / "owner.json").exists, "the owner file", 60)
-        cluster.kill_node(0)
-        update_history(directory, data_directories=(str(original := tmp_path / "original"),))
-        shutil.copytree(directory, original, symlinks=True)
-        cluster.start_node(0)
-        cluster.wait_until_ready()
+    values = {"log": {"archive": str(tmp_path / "archive")}}
+    with run_storage(tmp_path / "old", **values) as cluster:
         async with open_empty_log(cluster.config) as log:
             await log.add_bundle(10, user_id="user")
-            for _ in range(2):
-                await back_up(log, tmp_path / "backup")
-            writes = await prepare_recovery(log.config, log.etcd, [1, 2], 1)
-            await log.etcd.txn([], [write for write in writes if write.key.startswith(RECOVERIES_PREFIX)])
-            assert "from which it was copied" in (await log.maintain_archive() or "")
-            with pytest.raises(InvalidInputError, match="was copied"):
-                await back_up(log, tmp_path / "backup")
-            shutil.rmtree(original)
+            await back_up(log, tmp_path / "backup")
+    directory = (tmp_path / "old").rename(tmp_path / "new")
+    check_refusal(directory, f"last ran at {tmp_path}/old/storage-0.*coengage declare move {directory}`", **values)
+    run_declare("move", directory)
+    with run_storage(directory, **values) as cluster:
+        async with open_archived_log(cluster.config) as log:
+            assert await log.check_archived_files() == {"user"}
             await log.delete_user("user")
             await log.finish_erasure()
+            await back_up(log, tmp_path / "backup")
+    assert not read_backup_events(tmp_path / "backup")

@@ -1,4 +1,4 @@
-"""`up` can't tell whether another cluster uses the target of an unused node's linked `files`."""
+"""`up` deletes the files of the nodes that it no longer runs, but none that another cluster may use."""
 
 import pytest
 
@@ -6,15 +6,12 @@ from coengage.cli.local_cluster.unused_directories import delete_unused_director
 from coengage.core.errors import InvalidInputError
 
 
-def test_linked_files_of_an_unused_node_are_refused_until_they_are_deleted(tmp_path):
-    (graph_path := tmp_path / "volume/build/shard").parent.mkdir(parents=True)
+@pytest.mark.parametrize("link_name", ["worker-1", "worker-1/files"])
+def test_files_behind_a_link_are_not_deleted(tmp_path, link_name):
+    (graph_path := tmp_path / "volume/files/shard").parent.mkdir(parents=True)
     graph_path.write_bytes(b"users")
-    (tmp_path / "volume/claim").write_bytes(b"claim")
-    (link := tmp_path / "data/worker-1/files").parent.mkdir(parents=True)
+    (link := tmp_path / "data" / link_name).parent.mkdir(parents=True)
     link.symlink_to(tmp_path / "volume")
-    with pytest.raises(InvalidInputError, match="worker-1/files"):
+    with pytest.raises(InvalidInputError, match=f"{link_name} is a symbolic link"):
         delete_unused_directories(tmp_path / "data", {"worker-0"})
     assert graph_path.read_bytes() == b"users"
-    graph_path.unlink()
-    delete_unused_directories(tmp_path / "data", {"worker-0"})
-    assert link.is_symlink()

@@ -1,8 +1,6 @@
 """A backup is replaced only by one of a log that has its writes, and not by a copy of its cluster."""
 
 import itertools
-import shutil
-import tempfile
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -16,8 +14,6 @@ from coengage.log.read.reader import Window
 from coengage.log.read.retractions import EventRange
 from tests.log.test_attributes import upsert_items
 from tests.support.backups import back_up, read_backup_events
-from tests.support.cluster_storage import StorageCluster
-from tests.support.event_log import open_log
 from tests.support.s3 import run_s3_server
 from tests.support.waiting import wait_until_async
 
@@ -100,36 +96,6 @@ async def test_backup_with_a_lost_event_after_the_expired_ones_is_kept(log, tmp_
     await log.etcd.delete(SEGMENTS_PREFIX + (await read_catalog(log.etcd)).segments[-1].name)
     with pytest.raises(InvalidInputError, match="choose a new destination"):
         await back_up(log, tmp_path)
-
-
-@pytest.mark.parametrize(
-    "has_same_machine",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="upgrades2-4: it equals a move"),
-        ),
-    ],
-)
-async def test_copy_of_a_cluster_needs_its_own_destination(tmp_path, request, has_same_machine):
-    request.addfinalizer((sockets := tempfile.TemporaryDirectory(dir="/tmp")).cleanup)
-    config = {"cluster": {"etcd_socket_directory": sockets.name}}
-    with StorageCluster(tmp_path / "original", 1, config) as original:
-        async with open_log(original.config) as log:
-            await log.append_events(10, user_id="user")
-            await back_up(log, tmp_path / "shared")
-    shutil.copytree(tmp_path / "original", tmp_path / "copy")
-    if not has_same_machine:
-        (tmp_path / "original").rename(tmp_path / "unreachable")
-    with StorageCluster(tmp_path / "copy", 1, config) as copy:
-        async with open_log(copy.config) as log:
-            await log.delete_user("user")
-            with pytest.raises(InvalidInputError, match="was copied"):
-                await back_up(log, tmp_path / "shared")
-            for _ in range(2):
-                await back_up(log, tmp_path / "own")
-    assert len(read_backup_events(tmp_path / "shared")) == 10
 
 
 def test_s3_object_that_is_deleted_during_its_read_is_missing(tmp_path):

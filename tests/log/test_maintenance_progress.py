@@ -1,7 +1,6 @@
 """Merges and erasure advance, and their status is true, whatever happens to the leader or lies beside the segments."""
 
 import shutil
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -148,33 +147,20 @@ async def test_stray_file_is_kept_and_reported_and_stops_no_deletion(log, shared
         path.unlink()
 
 
-def test_old_merged_directory_is_emptied_only_if_the_new_one_has_equal_copies(tmp_path):
+def test_segments_in_an_old_merged_directory_are_refused_and_kept(tmp_path):
     old, new = tmp_path / "data/files/merged", tmp_path / "merged/storage"
     node = {"name": "storage", "data_directory": str(tmp_path / "data")}
     config = parse_config({"node": node, "log": {"merged_directory": str(new.parent)}})
     owners = {tmp_path / "data": DirectoryOwner(ClusterIdentity("id"), merged_directory=str(new))}
     (foreign := tmp_path / "data/foreign-1").mkdir(parents=True)
-    for directory, content in (old, b"events"), (new, b"eve"):
+    for directory in old, new:
         directory.mkdir(parents=True)
-        (directory / "segment").write_bytes(content)
+        (directory / "segment").write_bytes(b"events")
     with pytest.raises(InvalidInputError, match="move the 1 segments"):
         check_merged_location(config, None)
     (new / "segment").unlink()
     assert FileStore(old.parent, 0, {"merged": new}).list_files() == {}
     assert list_stray_paths(owners) == (str(old), str(foreign))
-    shutil.copy(old / "segment", new)
+    (old / "segment").rename(new / "segment")
     check_merged_location(config, None)
-    assert (list_stray_paths(owners), (new / "segment").read_bytes()) == ((str(foreign),), b"events")
-
-
-def test_second_mount_of_the_merged_directory_is_neither_emptied_nor_reported(tmp_path, monkeypatch):
-    old, new = tmp_path / "data/files/merged", tmp_path / "storage"
-    node = {"name": "storage", "data_directory": str(tmp_path / "data")}
-    old.mkdir(parents=True)
-    (old / "segment").write_bytes(b"events")
-    new.symlink_to(old)
-    monkeypatch.setattr(Path, "samefile", lambda *_: False)  # A FUSE or NFS mount has its own device number.
-    monkeypatch.setattr(Path, "resolve", lambda path, **_: path)
-    check_merged_location(parse_config({"node": node, "log": {"merged_directory": str(tmp_path)}}), None)
-    assert not list_stray_paths({tmp_path / "data": DirectoryOwner(ClusterIdentity("id"), merged_directory=str(new))})
-    assert list(old.iterdir()) == [old / "segment"]
+    assert list_stray_paths(owners) == (str(foreign),)

@@ -4,17 +4,13 @@ import errno
 import os
 from unittest.mock import AsyncMock, Mock
 
-from coengage.etcd.membership import read_members
 from coengage.log.maintenance.erasure_monitor import ErasureMonitor
 from coengage.log.maintenance.garbage import GarbageCollector
 from coengage.log.maintenance.listing import list_segment_files
 from coengage.log.metadata.catalog import read_catalog
 from coengage.roles.controller import graph_file_monitor
-from coengage.roles.server.app import health
 from coengage.roles.storage import recovery
 from coengage.transport.files.store import FileStore
-from tests.support.cluster_storage import StorageCluster
-from tests.support.event_log import open_log
 from tests.support.waiting import wait_until_async
 
 
@@ -79,20 +75,9 @@ def test_unreadable_lost_and_found_directory_is_not_listed(tmp_path, monkeypatch
     assert list_with_unreadable_directory(tmp_path, monkeypatch, "lost+found") == {}
 
 
-async def test_linked_directory_may_hold_any_segment_and_is_reported(tmp_path):
-    async def has_warning():
-        state = Mock(nodes=[], members=await read_members(log.etcd), list_names=lambda role, _: [f"{role}-0"])
-        return any(str(link) in str(problem) for problem in health._check_nodes(state))
-
-    (link := tmp_path / "storage-0/files/merged").parent.mkdir(parents=True)
+def test_link_that_appears_while_a_node_runs_is_unreadable_and_not_followed(tmp_path):
     (volume := tmp_path / "volume").mkdir()
-    link.symlink_to(volume)
-    with StorageCluster(tmp_path, 1) as cluster:
-        (volume / "unrelated").touch()
-        async with open_log(cluster.config) as log:
-            listings = await list_segment_files(log.files, log.addresses, 10**6)
-            catalog = await GarbageCollector(log.etcd, log.files, ()).collect_garbage(listings)
-            monitor = ErasureMonitor(log.config, log.etcd, log.files, log.leader_condition)
-            assert listings and monitor._has_replaced_files(catalog, listings)
-            await wait_until_async(has_warning, "the warning")
-    assert (volume / "unrelated").exists()
+    (volume / "unrelated").touch()
+    store = FileStore(tmp_path / "files", 0, {})
+    (tmp_path / "files/merged").symlink_to(volume)
+    assert list(store.list_files()) == ["merged/"]

@@ -55,6 +55,7 @@ spec:
             - { name: COENGAGE_NODE__HOST, value: "$(COENGAGE_NODE__NAME).{{ $.Release.Name }}-nodes" }
             - { name: COENGAGE_NODE__BIND_ADDRESS, value: 0.0.0.0 }
             - { name: COENGAGE_NODE__DATA_DIRECTORY, value: /var/lib/coengage }
+            - { name: COENGAGE_NODE__MACHINE_ID, value: "" }  # An image's /etc/machine-id changes with each build.
             - { name: COENGAGE_SECURITY__SECRETS_DIRECTORY, value: /etc/coengage }
             {{- if $hasTls }}
             - { name: COENGAGE_SECURITY__TLS_CERTIFICATE, value: /etc/coengage-tls/tls.crt }

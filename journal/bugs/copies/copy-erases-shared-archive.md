@@ -36,3 +36,5 @@ are refused until the archive's takeover, about 30 s. tests/archive/test_archive
 during any outage of the original.
 
 **Wrong guess.** The wait after `recover` first raised `CommitRejectedError`, which the archiver takes for success. A test showed the erasure.
+
+**Superseded.** Release 0.6.0 closes this with [declared copies, and no symbolic links](../../decisions/storage/declared-copies.md).

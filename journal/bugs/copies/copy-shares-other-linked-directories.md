@@ -24,3 +24,5 @@ which builds recompute, in a linked directory of an unused server or worker. `cp
 
 **Test.** `test_copy_does_not_start_with_another_linked_directory_of_its_original` in tests/cluster/test_merged_claim.py.
 The next test there, with a renamed original, is an expected failure.
+
+**Superseded.** Release 0.6.0 closes this with [declared copies, and no symbolic links](../../decisions/storage/declared-copies.md).

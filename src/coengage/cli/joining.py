@@ -13,16 +13,16 @@ from typing import Any, NoReturn, TypeAlias
 import msgspec
 import structlog
 
-from coengage.cli.directory_claim import check_directory_claim, renew_directory_claim
-from coengage.cli.directory_history import list_original_directories, track_original_directory
 from coengage.cli.node_directories import (
+    check_location,
     check_merged_location,
-    check_unshared_files,
-    get_external_directories,
+    check_node_links,
+    check_unshared_merged_directory,
     get_merged_directory,
     list_stored_names,
     list_stray_paths,
     quarantine_data,
+    read_machine_id,
     read_storage_owner,
     restore_owner_files,
 )
@@ -32,12 +32,13 @@ from coengage.config.usage import compute_setting_digests, get_sharing_roles
 from coengage.core.directory_owner import (
     DirectoryOwner,
     exclude_earlier_releases,
+    get_real_path,
     lock_directory,
     read_owner,
     write_owner,
 )
 from coengage.core.errors import InvalidInputError, UnavailableError
-from coengage.core.identity import UNKNOWN_IDENTITY, ClusterIdentity, process_membership
+from coengage.core.identity import UNKNOWN_IDENTITY, ClusterIdentity, are_related, process_membership
 from coengage.core.tasks import create_task_group, run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.cluster_creation import propose_cluster, upgrade_cluster
@@ -52,6 +53,7 @@ from coengage.etcd.cluster_record import (
 from coengage.etcd.membership import group_by_setting, read_members
 from coengage.log.format.segment import MERGED_DIRECTORY
 from coengage.log.metadata.catalog import SEGMENTS_PREFIX
+from coengage.migrations.directory_paths import migrate_copied_directory
 from coengage.publication.store import MANIFESTS_PREFIX, get_build_suffix
 from coengage.transport.peer_transport import PeerTransport
 
@@ -74,11 +76,9 @@ class _ForeignDiskError(Exception):
 
 async def run_member(config: Config, role: Role, run_node: RunNode) -> None:
     """Run the node at once. Its etcd requests and its peers' file changes wait until its directories are claimed."""
+    check_node_links(config, is_storage=role == "storage")
     if role == "storage":
         await _run_storage_member(config, run_node)
-    if get_external_directories(config, None):
-        owner = read_owner(config.node.data_directory)
-        _check_original_directories(config, owner.identity if owner else UNKNOWN_IDENTITY, None)
     process_membership.is_joining = True
     async with asyncio.TaskGroup() as tasks:
         claim = tasks.create_task(_claim_recomputable_data(config, role))
@@ -92,7 +92,7 @@ async def _claim_recomputable_data(config: Config, role: Role) -> None:
     async with EtcdClient(config, config.cluster.storage_nodes) as etcd:
         record = await _wait_for_record(etcd, config)
         if owner := read_owner(directory):
-            is_foreign = owner.identity != record.identity
+            is_foreign = not are_related(owner.identity.cluster_id, record.identity.cluster_id)
         else:
             if config.node.check_settings:
                 await _check_added_node(etcd, config, role)
@@ -100,20 +100,20 @@ async def _claim_recomputable_data(config: Config, role: Role) -> None:
             own_suffix = get_build_suffix(record.identity.cluster_id)
             unknown_names = {f"{build_id}/" for build_id in build_ids if not build_id.endswith(own_suffix)}
             is_foreign = not await _matches_cluster(etcd, MANIFESTS_PREFIX, unknown_names)
-        if not is_foreign:
-            await _check_claims(config, etcd, None)
     if (directory / "etcd").exists():
         raise ForeignClusterError(f"node.data_directory={directory} belongs to a storage node")
     if is_foreign:
         quarantine_data(directory)
     with contextlib.suppress(OSError):  # A full disk must not stop the node.
         exclude_earlier_releases(directory)
-    await _hold_directories(config, {directory: DirectoryOwner(record.identity)}, None)
+    await _hold_directories({directory: DirectoryOwner(record.identity)})
 
 
 async def _run_storage_member(config: Config, run_node: RunNode) -> NoReturn:
     if config.node.address not in config.cluster.storage_nodes:
         raise InvalidInputError(f"cluster.storage_nodes does not list this node's address {config.node.address}")
+    migrate_copied_directory(config)
+    check_unshared_merged_directory(config)
     merged_directory = get_merged_directory(config)
     with lock_directory(merged_directory) if merged_directory else contextlib.nullcontext():
         while True:
@@ -132,43 +132,28 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
     if owner and owner.storage_nodes:
         check_storage_list(config, owner.storage_nodes, f"node.data_directory={directory}")
         if owner.storage_index != own_index:
-            for path in list_original_directories(directory, owner.identity, owner.storage_index):
-                check_unshared_files(config, Path(path))
             logger.error(
                 "the data directory belongs to another storage node: waiting for a majority of the others",
                 owner=owner.storage_nodes[owner.storage_index or 0],
             )
             await _watch_peers(config, lambda _: True)
-    process_membership.original_directory = _check_original_directories(config, process_membership.identity, own_index)
+        await _check_declared_location(config, owner)
+    process_membership.original_id = owner.original_id if owner else ""
     check_merged_location(config, owner)
     async with create_task_group() as tasks:
         tasks.create_task(run_node(config))
-        tasks.create_task(_watch_original_directory(directory, own_index))
         watcher = tasks.create_task(_watch_peers(config, process_membership.identity.conflicts_with))
         owners = await _check_storage_data(config, owner, own_index)
         watcher.cancel()
-        await _hold_directories(config, owners, own_index)
+        await _hold_directories(owners)
 
 
-def _check_original_directories(config: Config, identity: ClusterIdentity, storage_index: int | None) -> str:
-    """Return the last directory from which this node was copied, or "". Raise an error if it shares files with any."""
-    last_path = track_original_directory(config.node.data_directory, identity, storage_index)
-    for path in list_original_directories(config.node.data_directory, identity, storage_index):
-        check_unshared_files(config, Path(path))
-    return last_path
-
-
-async def _check_claims(config: Config, etcd: EtcdClient, storage_index: int | None) -> None:
-    for name, directory in get_external_directories(config, storage_index).items():
-        await check_directory_claim(etcd, directory, name)
-
-
-async def _watch_original_directory(directory: Path, own_index: int) -> NoReturn:
-    while True:
-        await asyncio.sleep(_OWNER_CHECK_INTERVAL)
-        process_membership.original_directory = await asyncio.to_thread(
-            track_original_directory, directory, process_membership.identity, own_index
-        )
+async def _check_declared_location(config: Config, owner: DirectoryOwner) -> None:
+    """A disk may move to a replacement machine while the other storage nodes, which were checked, are a majority."""
+    try:
+        check_location(config, owner, accepts_other_machine=False)
+    except InvalidInputError:
+        check_location(config, owner, accepts_other_machine=await _read_majority_identity(config) == owner.identity)
 
 
 async def _check_storage_data(
@@ -198,7 +183,7 @@ async def _check_storage_data(
                 raise _create_refusal("log.merged_directory", merged_directory, record)
             owners[merged_directory] = new_owner
             new_owner = msgspec.structs.replace(new_owner, merged_directory=str(merged_directory))
-        await _check_claims(config, etcd, own_index)
+    new_owner = msgspec.structs.replace(new_owner, path=get_real_path(directory), machine_id=read_machine_id(config))
     return owners | {directory: new_owner}
 
 
@@ -209,18 +194,15 @@ def _create_refusal(setting: str, directory: Path, record: ClusterRecord) -> For
     )
 
 
-async def _hold_directories(config: Config, owners: dict[Path, DirectoryOwner], storage_index: int | None) -> NoReturn:
+async def _hold_directories(owners: dict[Path, DirectoryOwner]) -> NoReturn:
     """Write the owner files, which completes the join. Then rewrite any that is lost or damaged."""
     for directory, owner in owners.items():
         await asyncio.to_thread(write_owner, directory, owner)
     process_membership.identity, process_membership.is_joining = owner.identity, False
-    async with create_task_group() as tasks:
-        for name, directory in get_external_directories(config, storage_index).items():
-            tasks.create_task(renew_directory_claim(config, directory, name))
-        while True:
-            process_membership.stray_paths = await asyncio.to_thread(list_stray_paths, owners)
-            await asyncio.sleep(_OWNER_CHECK_INTERVAL)
-            await asyncio.to_thread(restore_owner_files, owners)
+    while True:
+        process_membership.stray_paths = await asyncio.to_thread(list_stray_paths, owners)
+        await asyncio.sleep(_OWNER_CHECK_INTERVAL)
+        await asyncio.to_thread(restore_owner_files, owners)
 
 
 async def _wait_for_record(etcd: EtcdClient, config: Config, proposed_origin: str | None = None) -> ClusterRecord:

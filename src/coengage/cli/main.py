@@ -38,6 +38,7 @@ COMMANDS = {
     "backup": ("backup", "Copy the event log to a directory or S3."),
     "restore": ("restore", "Load a backup into a new cluster."),
     "recover": ("recover", "Give up a storage node that the cluster waits for."),
+    "declare": ("declare", "Declare that a data directory was moved or copied."),
     "evaluate": ("evaluate", "Measure recall and NDCG without a cluster."),
     "generate": ("generate", "Write a synthetic event log."),
     "plan": ("plan", "Estimate the machines and disk that a workload needs."),

@@ -1,30 +1,34 @@
 """What a node checks and changes in its directories before it joins a cluster."""
 
 import contextlib
-import filecmp
+import itertools
+import os
 import tempfile
 from pathlib import Path
 
 import msgspec
 import structlog
 
-from coengage.cli.directory_history import read_history, update_history
-from coengage.config import Config, read_config_values
+from coengage.config import Config
 from coengage.core.directory_owner import (
     OWNER_FILE_NAME,
     OWNERSHIP_FILE_NAMES,
     DirectoryOwner,
+    get_real_path,
     read_owner,
     write_owner,
 )
-from coengage.core.errors import CorruptFileError, InvalidInputError
+from coengage.core.errors import InvalidInputError
 from coengage.core.files import TEMPORARY_SUFFIX, sync_directory
-from coengage.core.identity import ClusterIdentity, process_membership
+from coengage.core.identity import ClusterIdentity, are_related
 from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
 from coengage.transport.files.store import is_valid_name
 
 _FOREIGN_PREFIX = "foreign-"
 _MAX_STRAY_PATHS = 5
+_MACHINE_ID_PATH = Path("/etc/machine-id")
+_STATE_NAMES = "etcd", "files", OWNER_FILE_NAME
+_MEMORY_DATABASE_PATTERN = "snap/db"  # Release 0.4.0 linked it to shared memory. The migration never follows that link.
 
 logger = structlog.get_logger(__name__)
 
@@ -38,16 +42,6 @@ class _HighWaterMark(msgspec.Struct):
 def get_merged_directory(config: Config) -> Path | None:
     parent = config.log.merged_directory
     return parent.absolute() / config.node.name if parent else None
-
-
-def get_external_directories(config: Config, storage_index: int | None) -> dict[str, Path]:
-    """Return those that a copy of node.data_directory would share, by a name that is unique in the cluster."""
-    directories = {}
-    if storage_index is not None and (merged_directory := get_merged_directory(config)):
-        directories[str(storage_index)] = merged_directory
-    if (link := config.node.data_directory / "files").is_symlink():
-        directories[f"files-{config.node.name if storage_index is None else storage_index}"] = link
-    return directories
 
 
 def list_stored_names(directory: Path) -> set[str]:
@@ -72,95 +66,81 @@ def restore_owner_files(owners: dict[Path, DirectoryOwner]) -> None:
                 write_owner(directory, owner)
 
 
-def _share_files(directory: Path, other: Path) -> bool:
-    """Return whether a new file in one directory appears in the other. `samefile` misses a FUSE or NFS mount."""
-    if not directory.exists() or not other.exists():
-        return False
-    if directory.samefile(other):
-        return True
-    for source, target in (directory, other), (other, directory):  # A union mount may write to another branch.
-        with tempfile.NamedTemporaryFile(dir=source, suffix=TEMPORARY_SUFFIX) as probe:
-            if (target / Path(probe.name).name).exists():
-                return True
-    return False
+def check_no_links(*roots: Path) -> None:
+    """Raise InvalidInputError if one of `roots`, or any entry below one, is a symbolic link."""
+    for root in roots:
+        walk = () if root.is_symlink() else os.walk(root)
+        entries = (Path(parent, name) for parent, children, files in walk for name in (*children, *files))
+        for path in itertools.chain([root], entries):
+            # Path.is_symlink would raise for a damaged entry, which the node can repair.
+            if os.path.islink(path) and not path.match(_MEMORY_DATABASE_PATTERN):  # noqa: PTH114
+                raise InvalidInputError(
+                    f"{path} is a symbolic link to {path.readlink()}, which a copy of the cluster would share: replace "
+                    "the link by its target or by a mount, or in a copy by a copy of its target"
+                )
 
 
-def _is_separate(old_directory: Path, directory: Path) -> bool:
-    try:
-        return not _share_files(directory, old_directory)
-    except OSError as error:  # A read-only `old_directory` fails only the second probe.
-        return Path(error.filename or "").parent == old_directory.absolute()
+def check_node_links(config: Config, is_storage: bool) -> None:
+    """The data directory itself may be a link, because a storage node records its real path."""
+    check_no_links(*(config.node.data_directory / name for name in _STATE_NAMES))
+    if is_storage and (merged_directory := get_merged_directory(config)):
+        check_no_links(merged_directory.resolve())
 
 
-def _check_unshared_link(directory: Path, original_directory: Path, name: str) -> None:
-    with contextlib.suppress(OSError):
-        if (link := directory / name).samefile(original_directory / name):
-            raise InvalidInputError(
-                f"this node was copied from {original_directory}, which also uses {link.resolve()}: replace the link "
-                f"{link} by a copy of its target. If the node has moved, rename or delete {original_directory}"
-            )
+def read_machine_id(config: Config) -> str:
+    if config.node.machine_id is None:
+        with contextlib.suppress(OSError):
+            return _MACHINE_ID_PATH.read_text(errors="replace").strip()
+    return config.node.machine_id or ""
 
 
-def check_unshared_node_directory(directory: Path, config_path: Path) -> None:
-    """Raise InvalidInputError if a copied data directory of `up` links to its original's node `directory`.
-
-    A shared `directory` has no history of its own, but `config_path` has its last path until `up` regenerates it.
-    """
-    try:
-        old_parent = Path(read_config_values(config_path)["node"]["data_directory"]).parent
-        has_original = (old_parent / config_path.parent.name / config_path.name).exists()
-    except (InvalidInputError, KeyError, OSError, TypeError):
+def check_location(config: Config, owner: DirectoryOwner, *, accepts_other_machine: bool) -> None:
+    """Raise InvalidInputError if a storage node's data directory has an undeclared path or machine."""
+    directory, machine_id = config.node.data_directory, read_machine_id(config)
+    if owner.path not in ("", get_real_path(directory)):
+        location = f"at {owner.path}"
+    elif machine_id and owner.machine_id not in ("", machine_id) and not accepts_other_machine:
+        location = f"on another machine (node.machine_id={owner.machine_id!r})"
+    else:
         return
-    if has_original and directory.is_symlink() and _is_separate(old_parent, directory.parent):
-        _check_unshared_link(directory.parent, old_parent, directory.name)
+    argument = directory.parent if config.cluster.etcd_socket_directory else directory  # `up` sets that key.
+    raise InvalidInputError(
+        f"{directory} last ran {location}. If it has moved, run `coengage declare move {argument}`. "
+        f"If the original may run again, run `coengage declare copy {argument}`"
+    )
 
 
-def check_unshared_files(config: Config, original_directory: Path) -> None:
-    """Raise InvalidInputError if a copied node has a directory of its original, whose files it would delete."""
-    for name in "files", "etcd":
-        _check_unshared_link(config.node.data_directory, original_directory, name)
-    with contextlib.suppress(OSError, CorruptFileError):
-        directory, owner = get_merged_directory(config), read_owner(original_directory)
-        if directory and owner and owner.merged_directory and _share_files(directory, Path(owner.merged_directory)):
+def check_unshared_merged_directory(config: Config) -> None:
+    """Raise InvalidInputError if a declared copy has the log.merged_directory of its original, or the reverse."""
+    directory, owner = get_merged_directory(config), read_owner(config.node.data_directory)
+    if directory and owner and (merged_owner := read_owner(directory)):
+        cluster_id, merged_id = owner.identity.cluster_id, merged_owner.identity.cluster_id
+        if cluster_id != merged_id and are_related(cluster_id, merged_id):
             raise InvalidInputError(
-                f"this node was copied from {original_directory}, which also uses {directory}: give the copy its own "
-                f"copy of log.merged_directory. If the node has moved, rename or delete {original_directory}"
+                f"{directory} belongs to the original or another copy of this cluster: "
+                f"give a copy its own copy of log.merged_directory, without the files named {OWNER_FILE_NAME}"
             )
 
 
 def check_merged_location(config: Config, owner: DirectoryOwner | None) -> None:
-    """If log.merged_directory has changed, delete the old directory's segments, which erasure would not reach.
-
-    Raise InvalidInputError instead, unless the new directory has an equal copy of each. An old directory outside
-    node.data_directory is only recorded as stray: the node from which this one was copied may use it.
-    """
+    """Raise InvalidInputError if an earlier log.merged_directory still has segments, which erasure would not reach."""
     default_directory = config.node.data_directory.absolute() / "files" / MERGED_DIRECTORY
     directory, old_directory = get_merged_directory(config) or default_directory, default_directory
     if owner and owner.merged_directory:
         old_owner = read_owner(Path(owner.merged_directory))
         if old_owner is None or old_owner.identity == owner.identity:
             old_directory = Path(owner.merged_directory)
-    if not old_directory.exists() or (directory.exists() and old_directory.samefile(directory)):
-        return
-    old_names = [name for name in list_stored_names(old_directory) if "/" not in name]
-    copied_names, different_names, missing_names = filecmp.cmpfiles(old_directory, directory, old_names, shallow=False)
-    linked_names = [name for name in copied_names if (directory / name).is_symlink()]
-    if names := different_names + missing_names + linked_names:
+    if names := _list_replaced_segments(old_directory, directory):
         raise InvalidInputError(
             f"log.merged_directory or node.name has changed: move the {len(names)} segments in {old_directory} "
-            f"to {directory}, or undo the change"
+            f"to {directory}, or undo the change. If both are mounts of one directory, unmount the old one instead"
         )
-    for name in copied_names:
-        for path in directory / name, directory:  # `cp` doesn't sync.
-            sync_directory(path)
-    if copied_names and not old_directory.resolve().is_relative_to(config.node.data_directory.resolve()):
-        paths = {*read_history(config.node.data_directory).merged_directories, str(old_directory)}
-        update_history(config.node.data_directory, merged_directories=tuple(sorted(paths)))
-    elif copied_names:
-        with contextlib.suppress(OSError):  # On a full or read-only disk, the segments remain as a stray path.
-            if not _share_files(old_directory, directory):
-                for name in copied_names:
-                    (old_directory / name).unlink()
+
+
+def _list_replaced_segments(old_directory: Path, directory: Path) -> list[str]:
+    if not old_directory.exists() or (directory.exists() and old_directory.samefile(directory)):
+        return []
+    return [name for name in list_stored_names(old_directory) if "/" not in name]
 
 
 def quarantine_data(directory: Path, *, keep_segments: bool = False) -> None:
@@ -185,9 +165,6 @@ def list_stray_paths(owners: dict[Path, DirectoryOwner]) -> tuple[str, ...]:
             paths += (
                 path for parent in (written, current) for path in parent.glob("*") if not is_valid_name(path.name)
             )
-            old_paths = () if process_membership.original_directory else read_history(directory).merged_directories
-            for old in merged, *map(Path, old_paths):
-                is_replaced = not current.resolve().is_relative_to(old.resolve())
-                if is_replaced and list_stored_names(old) and _is_separate(old, current):
-                    paths.append(old)
+            if _list_replaced_segments(merged, current):
+                paths.append(merged)
     return tuple(bytes(path.absolute()).decode(errors="replace") for path in sorted(set(paths))[:_MAX_STRAY_PATHS])

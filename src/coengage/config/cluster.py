@@ -53,6 +53,8 @@ class NodeConfig(Section):
     """A server's public port."""
     data_directory: LocalDirectory = Path("data")
     """Where the node stores its files."""
+    machine_id: str | None = None
+    """Tells a storage node's disk from its clone on another machine. If unset, /etc/machine-id. "" matches any."""
     threads: int | None = Field(default=None, ge=1)
     """A worker's concurrent tasks (one per core if unset), or the threads of a storage node's etcd (4 if unset)."""
     etcd_path: Path | None = None

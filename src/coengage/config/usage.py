@@ -36,6 +36,7 @@ _READERS = {
     "cluster": _ROLES,
     "node": _ROLES,
     "node.threads": ("storage", "worker"),
+    "node.machine_id": ("storage",),
     "node.etcd_path": ("storage",),
     "security": _ROLES,
     "scenarios": ("server", "Recommender"),

@@ -8,14 +8,15 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from coengage.core.errors import CoengageError, CorruptFileError
 from coengage.core.files import compute_checksum, create_directory, sync_directory, write_atomically
-from coengage.core.identity import ClusterIdentity
+from coengage.core.identity import ClusterIdentity, derive_copy_id
 
 OWNER_FILE_NAME = "owner.json"
 LOCK_FILE_NAME = "lock"
-CLAIM_FILE_NAME = "claim"  # See claims.py.
+CLAIM_FILE_NAME = "claim"  # Of log.archive. Release 0.5.1 also wrote one to log.merged_directory.
 OWNERSHIP_FILE_NAMES = (OWNER_FILE_NAME, LOCK_FILE_NAME, CLAIM_FILE_NAME)
 
 
@@ -23,10 +24,12 @@ class DirectoryOwner(msgspec.Struct, frozen=True):
     identity: ClusterIdentity
     storage_nodes: tuple[str, ...] = ()
     storage_index: int | None = None  # A storage node's index in `storage_nodes`. Unlike its name, it never changes.
-    merged_directory: str | None = (
-        None  # Where a storage node keeps its merged segments, if log.merged_directory is set.
-    )
-    format_version: Literal[1] = 1
+    merged_directory: str | None = None  # Where a storage node keeps merged segments, if log.merged_directory is set.
+    # Format version 2 introduced the following fields, for the data directory of a storage node. Empty means unknown.
+    path: str = ""  # See get_real_path.
+    machine_id: str = ""
+    original_id: str = ""  # The cluster ID that the etcd of a declared copy still has. The node's join clears it.
+    format_version: Literal[1, 2] = 2
 
 
 class _OwnerFile(msgspec.Struct):
@@ -48,7 +51,7 @@ def decode_owner(data: bytes, path: Path | str) -> DirectoryOwner | None:
     if compute_checksum([bytes(content.owner)]) != content.checksum:
         return None
     try:
-        return msgspec.json.decode(content.owner, type=DirectoryOwner)
+        return replace(msgspec.json.decode(content.owner, type=DirectoryOwner), format_version=2)
     except msgspec.DecodeError as error:
         raise CorruptFileError(f"{path} has an unsupported format: {error}") from error
 
@@ -66,6 +69,23 @@ def write_owner(directory: Path, owner: DirectoryOwner) -> None:
     """An unchanged file is not rewritten, so that a node starts on a full disk."""
     if read_owner(directory) != owner:
         write_atomically(directory / OWNER_FILE_NAME, [encode_owner(owner)])
+
+
+def get_real_path(directory: Path) -> str:
+    return bytes(directory.resolve()).decode(errors="replace")
+
+
+def declare_move(directory: Path, owner: DirectoryOwner) -> None:
+    """Let the storage node start at the current path of `directory`, on any machine."""
+    write_owner(directory, replace(owner, path=get_real_path(directory), machine_id=""))
+
+
+def declare_copy(directory: Path, owner: DirectoryOwner, name: str) -> str:
+    """Return the new cluster ID. Until the node has joined, a further declaration replaces this one."""
+    original_id = owner.original_id or owner.identity.cluster_id
+    identity = owner.identity._replace(cluster_id=derive_copy_id(original_id, name))
+    declare_move(directory, replace(owner, identity=identity, original_id=original_id, merged_directory=None))
+    return identity.cluster_id
 
 
 def _get_lock_path(directory: Path) -> Path:

@@ -1,7 +1,8 @@
-"""The first quorum's creation of the cluster record, in a new cluster or after an upgrade."""
+"""The first quorum's creation of the cluster record, and its changes after an upgrade or a declared copy."""
 
 import secrets
 import statistics
+from collections.abc import Mapping
 
 import msgspec
 
@@ -13,6 +14,7 @@ from coengage.etcd.cluster_record import (
     CLUSTER_ID_KEY,
     CLUSTER_RECORD_KEY,
     ClusterRecord,
+    decode_cluster_record,
     get_storage_list,
 )
 
@@ -51,3 +53,17 @@ async def upgrade_cluster(etcd: EtcdClient, record: ClusterRecord, record_revisi
         Put(CLUSTER_ID_KEY, record.identity.cluster_id.encode()),
     )
     await etcd.txn([Compare(CLUSTER_RECORD_KEY, "mod_revision", "==", record_revision)], writes, idempotent=True)
+
+
+async def assign_copy_id(etcd: EtcdClient, copy_ids: Mapping[str, str]) -> None:
+    """Replace the cluster's ID if it is a key of `copy_ids`. Only a member without a client port may do that.
+
+    So no process of a declared copy ever joins under the original's ID, with which it could change log.archive.
+    """
+    while (item := await etcd.get(CLUSTER_RECORD_KEY)) is not None:
+        record = decode_cluster_record(item.value)
+        if not (cluster_id := copy_ids.get(record.identity.cluster_id)):
+            return
+        record = msgspec.structs.replace(record, identity=record.identity._replace(cluster_id=cluster_id))
+        writes = Put(CLUSTER_RECORD_KEY, msgspec.json.encode(record)), Put(CLUSTER_ID_KEY, cluster_id.encode())
+        await etcd.txn([Compare(CLUSTER_RECORD_KEY, "mod_revision", "==", item.mod_revision)], writes, idempotent=True)

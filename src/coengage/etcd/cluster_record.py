@@ -1,4 +1,4 @@
-"""The cluster's ID and its list of storage nodes, as etcd stores them. Neither ever changes."""
+"""The cluster's ID and its list of storage nodes, as etcd stores them. Only a declared copy changes the ID."""
 
 import msgspec
 

@@ -12,13 +12,13 @@ import time
 import weakref
 from pathlib import Path
 
-from coengage.cli.directory_history import import_history
 from coengage.cli.node import SHUTDOWN_TIMEOUT, SINGLE_THREAD_ENVIRONMENT
-from coengage.cli.node_directories import check_unshared_node_directory
+from coengage.cli.node_directories import check_no_links
 from coengage.config import Config, is_setting_variable, load_config
 from coengage.config.cluster import Role
 from coengage.config.source import has_source_changed, read_config_source, regenerate_config
 from coengage.core.errors import InvalidInputError
+from coengage.migrations.directory_paths import migrate_copied_directory
 from coengage.roles.server.processes.reloading import (
     WRITE_FAILURE_VARIABLE,
     read_source_changes,
@@ -39,9 +39,9 @@ class NodeProcess:
         self.log_path = directory / "logs" / f"{config.node.name}.log"
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
         self._config_path = directory / "config" / f"{config.node.name}.toml"
-        check_unshared_node_directory(config.node.data_directory, self._config_path)
-        if role == "storage" or (config.node.data_directory / "files").is_symlink():
-            import_history(config.node.data_directory, self._config_path)
+        check_no_links(config.node.data_directory)
+        if role == "storage":
+            migrate_copied_directory(config, self._config_path)
         self.config = regenerate_config(self._config_path, config)
         self._source_config, self._is_file_outdated = config, False  # As of the last valid reload.
         self._file_lock = threading.RLock()  # Reloads and restarts run in different threads.

@@ -26,6 +26,7 @@ from coengage.cli.local_cluster.layout import (
 )
 from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.local_cluster.unused_directories import delete_unused_directories, remove_unused_nodes
+from coengage.cli.node_directories import check_no_links
 from coengage.config import load_config
 from coengage.config.cluster import PORTS_PER_NODE
 from coengage.core.directory_owner import lock_directory
@@ -58,7 +59,8 @@ def run_local_cluster(options: LocalClusterOptions) -> Iterator["Supervisor"]:
     with lock_directory(options.data_directory):
         config = add_credentials(config, options.data_directory)
         check_credentials(config, "server")
-        nodes = plan_nodes(options, config, options.data_directory.absolute() / "sockets")
+        check_no_links(socket_directory := options.data_directory.absolute() / "sockets")
+        nodes = plan_nodes(options, config, socket_directory)
         for port in range(options.port, nodes[-1][1].node.port + PORTS_PER_NODE):
             bind_port(resolve_bind_address(config), port).close()
         write_storage_state(options, is_bootstrapped=is_storage_bootstrapped(options))

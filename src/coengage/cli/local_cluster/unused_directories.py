@@ -5,10 +5,9 @@ import shutil
 from collections.abc import Collection
 from pathlib import Path
 
-from coengage.cli.node_directories import list_stored_names
+from coengage.cli.node_directories import check_no_links
 from coengage.config import Config
 from coengage.core.directory_owner import lock_directory
-from coengage.core.errors import InvalidInputError
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import read_members, remove_node
 
@@ -29,11 +28,6 @@ def delete_unused_directories(data_directory: Path, node_names: Collection[str])
     """Delete other servers' and workers' graph files, which builds recompute and erasure would not reach."""
     for files in data_directory.glob("*/files"):
         if _is_unused(files.parent.name, node_names):
+            check_no_links(files.parent)
             with lock_directory(files.parent):
-                if not files.is_symlink():
-                    shutil.rmtree(files)
-                elif list_stored_names(files):  # A copy of this cluster, or its original, may use the target.
-                    raise InvalidInputError(
-                        f"{files.parent.name} no longer runs, so user deletions would not reach {files.resolve()}: "
-                        f"delete the link {files}, and its target unless another cluster uses it"
-                    )
+                shutil.rmtree(files)

@@ -74,10 +74,9 @@ class Archiver:
         self._checkpoint: Checkpoint | None = None
         self._checkpoint_error: str | None = None
         self._relocation_error: str | None = None
-        self._old_location_claims: dict[str, tuple[str, int]] = {}
         self._checkpoint_retry_time = 0.0
         self._archive = Archive(config)
-        self._claim = ArchiveClaim(config, self._archive, etcd, leader_condition)
+        self._claim = ArchiveClaim(self._archive, etcd, leader_condition)
         self._damage = damage or KnownDamage()
         self._retention = Retention(config, etcd, leader_condition, clock, read_aggregates)
         self._collector = ArchiveCollector(config, self._archive, etcd, leader_condition, self._damage)
@@ -97,7 +96,7 @@ class Archiver:
     async def maintain_archive(self, catalog: Catalog, addresses: Sequence[str], retained_offset: int) -> None:
         """Have the nodes at `addresses` add at most one bundle, and erase deleted users from at most one."""
         errors = [await _capture_error(self._adopt_location(catalog))]
-        is_claimed = not any(errors)
+        is_claimed, renewal_error = not any(errors), None
         # The steps are independent, so that one damaged bundle doesn't fill the storage disks.
         if is_claimed and self._config.log.archive:
             renewal_error = await _capture_error(self._claim.write_claim())  # The steps may free a full archive.
@@ -115,7 +114,8 @@ class Archiver:
                 ]
             finally:
                 await cancel_tasks(renewal)
-        self._relocation_error = await _capture_error(self._clean_old_locations()) if is_claimed else None
+        if is_claimed and not renewal_error:  # Only its claim tells the archive from an earlier location.
+            self._relocation_error = await _capture_error(self._clean_old_locations())
         self.last_error = next(filter(None, errors), None)
 
     async def is_needed(self, catalog: Catalog) -> bool:
@@ -132,7 +132,7 @@ class Archiver:
 
     async def _clean_old_locations(self) -> None:
         state = await read_archive_state(self._etcd, self._leader_condition)
-        await clean_old_locations(self._config, state, self._old_location_claims)
+        await clean_old_locations(self._config, state, self._claim)
 
     async def _adopt_location(self, catalog: Catalog) -> None:
         state = await read_archive_state(self._etcd, self._leader_condition)

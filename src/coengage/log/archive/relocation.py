@@ -1,20 +1,17 @@
 """The earlier values of log.archive, whose files erasure would otherwise forget."""
 
-import secrets
 import time
 from urllib.parse import urlsplit
 
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.core.files import TEMPORARY_SUFFIX
 from coengage.etcd.client import Delete, EtcdClient
 from coengage.log.archive.checkpoint import CHECKPOINT_PREFIX
-from coengage.log.archive.claim import is_archive_of_original, read_foreign_claim
+from coengage.log.archive.claim import ArchiveClaim, has_foreign_claim
 from coengage.log.archive.import_marks import IMPORT_MARKS_PREFIX
 from coengage.log.archive.state import ArchiveState
-from coengage.log.archive.store import Archive
+from coengage.log.archive.store import Archive, ForeignArchiveError
 from coengage.log.format.segment import BUNDLE_PREFIX
-from coengage.transport.files.client import MissingFileError
 
 UNREACHABLE_TIMEOUT = 7 * 86_400.0  # This long after the change, a location that fails counts as removed.
 
@@ -39,15 +36,12 @@ async def record_location(config: Config, state: ArchiveState) -> None:
     await state.commit_changes([] if location else [Delete(IMPORT_MARKS_PREFIX, prefix=True)])
 
 
-async def clean_old_locations(config: Config, state: ArchiveState, first_claims: dict[str, tuple[str, int]]) -> None:
-    """Forget each one that holds no events of this cluster. Raise UnavailableError if one remains.
-
-    `first_claims` keeps the first foreign claim of each location between calls.
-    """
+async def clean_old_locations(config: Config, state: ArchiveState, claim: ArchiveClaim) -> None:
+    """Forget each one that holds no events of this cluster. Raise UnavailableError if one remains."""
     cause = None
     for location, change_time in list(state.old_locations.items()):
         try:
-            if await _has_old_bundles(config, location, state.etcd, first_claims):
+            if await _has_old_bundles(config, location, state.etcd, claim):
                 cause = (
                     f"deleted users are not erased from the previous log.archive: delete the copy at {location}, "
                     "unless another cluster uses it"
@@ -63,9 +57,7 @@ async def clean_old_locations(config: Config, state: ArchiveState, first_claims:
         raise UnavailableError(cause)
 
 
-async def _has_old_bundles(
-    config: Config, location: str, etcd: EtcdClient, first_claims: dict[str, tuple[str, int]]
-) -> bool:
+async def _has_old_bundles(config: Config, location: str, etcd: EtcdClient, claim: ArchiveClaim) -> bool:
     """Also delete the checkpoints, which are caches. A bundle may be the only intact copy of its events."""
     url = config.log.archive or ""
     if url.startswith("s3://") and location.startswith("s3://") and urlsplit(url).query == urlsplit(location).query:
@@ -74,25 +66,17 @@ async def _has_old_bundles(
     names = [
         name for name in await old_archive.list_directories() if name.startswith((BUNDLE_PREFIX, CHECKPOINT_PREFIX))
     ]
-    if not names or (url and await _is_same_location(Archive(config), old_archive)):
+    if not names:
         return False
-    await old_archive.check_owner(await etcd.read_cluster_id())
-    if claim := await read_foreign_claim(old_archive, etcd):  # Only a renewal proves that another cluster uses it.
-        return first_claims.setdefault(location, claim) == claim
-    if await is_archive_of_original(config, old_archive, etcd):
+    try:
+        await old_archive.check_owner(await etcd.read_cluster_id())
+    except ForeignArchiveError:  # Such as the archive of a declared copy's original.
+        return False
+    if await claim.is_written_to(old_archive):
+        return False
+    if await has_foreign_claim(old_archive, etcd):
         return True
     for name in names:
         if name.startswith(CHECKPOINT_PREFIX):
             await old_archive.delete_directory(name)
     return any(name.startswith(BUNDLE_PREFIX) for name in names)
-
-
-async def _is_same_location(archive: Archive, other: Archive) -> bool:
-    """Two paths or endpoints may lead to the same files."""
-    await archive.write_file(name := secrets.token_hex(8) + TEMPORARY_SUFFIX, b"probe")
-    try:
-        return bool(await other.read_file(name))
-    except MissingFileError:
-        return False
-    finally:
-        await archive.delete_file(name)

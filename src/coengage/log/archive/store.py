@@ -14,7 +14,7 @@ from coengage.core.clock import read_clock
 from coengage.core.directory_owner import CLAIM_FILE_NAME, OWNER_FILE_NAME, DirectoryOwner, decode_owner, encode_owner
 from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
 from coengage.core.files import TEMPORARY_SUFFIX, compute_checksum
-from coengage.core.identity import ClusterIdentity
+from coengage.core.identity import ClusterIdentity, are_related
 from coengage.core.rows import Buffer
 from coengage.log.archive.location import Location
 from coengage.log.metadata.running_writes import RunningWrites
@@ -34,6 +34,10 @@ _open_location = functools.cache(Location)
 _running_deadlines: dict[object, float] = {}  # Of the calls that occupy a thread.
 
 
+class ForeignArchiveError(UnavailableError):
+    """The archive's owner file names another cluster."""
+
+
 class Archive:
     """Every failure or timeout raises UnavailableError: CopyError if a file is damaged, or MissingFileError."""
 
@@ -48,17 +52,19 @@ class Archive:
             )
 
     async def has_owner(self, cluster_id: str) -> bool:
-        """Return whether the owner file is valid, and raise UnavailableError if it names another cluster."""
+        """Return whether the owner file is valid, and raise ForeignArchiveError if it names another cluster."""
         read = self._call(lambda location: decode_owner(location.read_file(OWNER_FILE_NAME), OWNER_FILE_NAME))
         try:
             async with asyncio.timeout(_OWNER_TIMEOUT):
                 owner = await read
         except TimeoutError as error:
             raise UnavailableError(f"log.archive has not answered within {_OWNER_TIMEOUT:.0f} s") from error
-        if owner and owner.identity.cluster_id != cluster_id:
-            raise UnavailableError(
-                f"log.archive belongs to cluster {owner.identity.cluster_id}, not to this cluster {cluster_id}: "
-                "choose an empty location"
+        if owner and (owner_id := owner.identity.cluster_id) != cluster_id:
+            remedy = "choose an empty location"
+            if are_related(owner_id, cluster_id):
+                remedy = f"give a copy of a cluster its own copy of the archive, without {OWNER_FILE_NAME}"
+            raise ForeignArchiveError(
+                f"log.archive belongs to cluster {owner_id}, not to this cluster {cluster_id}: {remedy}"
             )
         return owner is not None
 

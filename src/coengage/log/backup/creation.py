@@ -13,7 +13,7 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import map_concurrently
 from coengage.etcd.client import EtcdClient, Put, Range
 from coengage.log.archive.bundle import expand_bundles
-from coengage.log.archive.claim import read_foreign_claim
+from coengage.log.archive.claim import has_foreign_claim
 from coengage.log.archive.location import Location
 from coengage.log.archive.store import Archive
 from coengage.log.backup.contents import SegmentContent, list_steps, reduce_records, rewrite_segments
@@ -38,13 +38,11 @@ from coengage.log.metadata.catalog import Catalog, read_catalog
 from coengage.log.metadata.hash_key import get_hash_key
 from coengage.log.metadata.losses import read_loss_offsets
 from coengage.log.metadata.restore_state import check_no_restore
-from coengage.log.metadata.status import read_original_directories
 from coengage.log.read.reader import SegmentReader, Window
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient, MissingFileError
 
 _CONCURRENT_COPIES = 4
-_ARCHIVE_OWNER = "the cluster that last used log.archive"  # An original whose directories are unknown.
 _COUNTERS_PREFIX = "/log/backups/"  # + the generation that created the key, with an empty value.
 
 
@@ -58,8 +56,8 @@ async def back_up_log(
         loss_offsets = await read_loss_offsets(etcd)
         _check_no_lost_writes(previous := _read_own_manifest(location, cluster_id), loss_offsets)
         await check_no_restore(etcd)
-        original_directories = await read_original_directories(config, etcd) or await _find_archive_owner(config, etcd)
-        _check_same_copy(previous, original_directories)
+        if previous.files:
+            await _check_archive_claim(config, etcd)
         if await _predates_backup(etcd, previous) or not await has_backup_writes(
             config, etcd, files, location, previous
         ):
@@ -86,7 +84,6 @@ async def back_up_log(
         loss_keys=tuple(loss_offsets),
         counter_key=counter_key,
         counter_version=counter_version,
-        original_directories=original_directories,
     )
     write_manifest(location, manifest)
     newest = _read_own_manifest(location, cluster_id)
@@ -118,25 +115,15 @@ def _check_no_lost_writes(previous: BackupManifest, loss_offsets: dict[str, int]
         )
 
 
-async def _find_archive_owner(config: Config, etcd: EtcdClient) -> tuple[str, ...]:
-    """The archive's claim also shows a copy on other machines."""
+async def _check_archive_claim(config: Config, etcd: EtcdClient) -> None:
+    """Raise InvalidInputError if the archive's claim shows an undeclared clone of the storage disks."""
     with contextlib.suppress(UnavailableError):  # The backup then fails too, if the archive has any events.
-        if await (archive := Archive(config)).has_owner(await etcd.read_cluster_id()):
-            return (_ARCHIVE_OWNER,) if await read_foreign_claim(archive, etcd) else ()
-    return ()
-
-
-def _check_same_copy(previous: BackupManifest, original_directories: tuple[str, ...]) -> None:
-    if previous.files and original_directories and set(original_directories).isdisjoint(previous.original_directories):
-        if original_directories == (_ARCHIVE_OWNER,):
+        archive = Archive(config)
+        if await archive.has_owner(await etcd.read_cluster_id()) and await has_foreign_claim(archive, etcd):
             raise InvalidInputError(
                 "another copy or a later state of the storage disks has used log.archive, and the destination may hold "
                 "its backup: choose a new destination, or first resolve the archive's error in the status"
             )
-        raise InvalidInputError(
-            f"this cluster was copied from {original_directories[0]}, whose backup the destination may hold: "
-            "choose a new destination. If the cluster has moved, delete its old directories instead"
-        )
 
 
 async def _predates_backup(etcd: EtcdClient, previous: BackupManifest) -> bool:

@@ -56,7 +56,6 @@ class BackupManifest(msgspec.Struct, frozen=True):
     loss_keys: tuple[str, ...] = ()  # Of the recoveries and given-up segments that preceded this backup.
     counter_key: str = ""  # Each backup to this destination writes that etcd key, after it has read the catalog.
     counter_version: int = 0  # The key's version after this backup's write.
-    original_directories: tuple[str, ...] = ()  # If a copy of a cluster wrote it, those that it was copied from.
 
     @property
     def backup_id(self) -> str:

@@ -1,14 +1,12 @@
 """An operator's requests to give up damaged segments, and the records of the rows that the log has lost."""
 
-import contextlib
 import secrets
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
-from coengage.core.errors import UnavailableError
-from coengage.etcd.client import Delete, EtcdClient, Operation, Put, Range
+from coengage.etcd.client import Delete, EtcdClient, Operation, Put
 from coengage.log.format.records import RecordType
 from coengage.log.format.segment import Segment
 from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
@@ -16,7 +14,6 @@ from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
 GIVE_UP_PREFIX = "/log/give-up/"  # + segment name, with an empty value. The leading controller executes it.
 _LOSSES_PREFIX = "/log/losses/"  # + segment name.
 RECOVERIES_PREFIX = "/log/recoveries/"  # + a random ID.
-_FORGOTTEN_PREFIX = "/log/forgotten-originals/"  # + a path, with an empty value.
 
 
 class Loss(msgspec.Struct, frozen=True):
@@ -33,7 +30,6 @@ class _PossibleLoss(msgspec.Struct):
     """A recovery's record, or the same fields of a Loss."""
 
     first_offset: int = 0
-    original_directories: tuple[str, ...] = ()  # Of the remaining nodes that were copies. See ProcessMembership.
     format_version: Literal[1] = 1
 
 
@@ -46,31 +42,11 @@ def encode_loss(segment: Segment, outputs: Sequence[Segment] = ()) -> list[Opera
     return [Delete(GIVE_UP_PREFIX + segment.name), *(writes if loss.row_count else ())]
 
 
-async def encode_recovery(etcd: EtcdClient, original_directories: tuple[str, ...] = ()) -> Put:
+async def encode_recovery(etcd: EtcdClient) -> Put:
     """Return the record that a recovery has lost any commits after the newest one in `etcd`."""
     counter = await etcd.get(COMMIT_COUNTER_KEY)
-    loss = _PossibleLoss((counter.mod_revision if counter else 0) + 1, original_directories)
+    loss = _PossibleLoss((counter.mod_revision if counter else 0) + 1)
     return Put(RECOVERIES_PREFIX + secrets.token_hex(8), msgspec.json.encode(loss))
-
-
-async def read_recovered_originals(etcd: EtcdClient) -> set[str]:
-    """Return the `original_directories` of all recoveries, except those that were forgotten since."""
-    reads = [Range(prefix, prefix=True) for prefix in (RECOVERIES_PREFIX, _FORGOTTEN_PREFIX)]
-    recoveries, forgotten = (await etcd.txn([], reads)).ranges
-    revisions = {item.key.removeprefix(_FORGOTTEN_PREFIX): item.mod_revision for item in forgotten.items}
-    return {
-        path
-        for item in recoveries.items
-        for path in msgspec.json.decode(item.value, type=_PossibleLoss).original_directories
-        if revisions.get(path, 0) < item.mod_revision
-    }
-
-
-async def forget_recovered_originals(etcd: EtcdClient, paths: Collection[str]) -> None:
-    """Record that no storage node has one of `paths` as its original, so that later checks don't need all nodes."""
-    if paths:
-        with contextlib.suppress(UnavailableError):  # A backup must work while etcd refuses writes.
-            await etcd.txn([], [Put(_FORGOTTEN_PREFIX + path, b"") for path in paths], idempotent=True)
 
 
 async def read_loss_offsets(etcd: EtcdClient) -> dict[str, int]:

@@ -3,25 +3,21 @@
 import asyncio
 import contextlib
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 import msgspec
 
-from coengage.config import Config
 from coengage.core.errors import UnavailableError
-from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
 from coengage.log.format.records import RecordType
 from coengage.log.format.segment import WRITTEN_DIRECTORY
 from coengage.log.metadata.catalog import NEWEST_DELETION_KEY, Catalog, count_segments, read_catalog
 from coengage.log.metadata.forecast import LogForecast, LogGrowth, forecast_limit
-from coengage.log.metadata.losses import forget_recovered_originals, read_recovered_originals
 from coengage.transport.files.client import FileClient
 
 STATUS_KEY = "/log/status"
 MERGED_DISK_FAULT = "log.merged_directory: "  # The prefix of a fault with which a node still saves new events.
-_COPY_CHECK_TIMEOUT = 10.0
 _MAX_COUNTED_SEGMENTS = 10_000  # A status request reads the descriptors of at most this many unmerged segments.
 
 
@@ -80,7 +76,7 @@ class StorageHealth:
     missing_segment_count: int | None
     free_bytes: int | None = None  # For merged segments.
     unrestorable_names: tuple[str, ...] = ()  # Some of the segments that this node lacks, and could not copy.
-    original_directory: str = ""  # See ProcessMembership.
+    copy_ids: dict[str, str] = field(default_factory=dict)  # A declared copy's cluster ID, by its original's.
 
 
 def summarize_catalog(catalog: Catalog) -> LogStatus:
@@ -104,34 +100,6 @@ async def read_storage_health(files: FileClient, timeouts: Mapping[str, float]) 
         return None
 
     return dict(zip(timeouts, await asyncio.gather(*map(read_health, timeouts)), strict=True))
-
-
-async def read_original_directories(config: Config, etcd: EtcdClient) -> tuple[str, ...]:
-    """Return the directories from which the cluster may have been copied.
-
-    That is none only if a majority of all storage nodes reports no `original_directory`, and those from which a
-    recovery continued are known to be gone. A node that doesn't answer is never evidence for either.
-    """
-    recovered_originals = await read_recovered_originals(etcd)
-    directories: list[str] = []
-    async with FileClient(config) as files:
-        timeouts = ({address: _COPY_CHECK_TIMEOUT} for address in config.cluster.storage_nodes)
-        reads = [asyncio.create_task(read_storage_health(files, timeout)) for timeout in timeouts]
-        try:
-            for read in asyncio.as_completed(reads):
-                directories += [health.original_directory for health in (await read).values() if health]
-                if directories.count("") >= config.cluster.majority and not recovered_originals:
-                    return ()
-        finally:
-            await cancel_tasks(*reads)
-    if len(directories) == len(reads):
-        await forget_recovered_originals(etcd, recovered_originals.difference(directories))
-        recovered_originals.intersection_update(directories)
-    if directories.count("") >= config.cluster.majority and not recovered_originals:
-        return ()
-    if originals := recovered_originals.union(filter(None, directories)):
-        return tuple(sorted(originals))
-    raise UnavailableError(f"only {len(directories)} of the {len(reads)} storage nodes answer")
 
 
 def combine_log_status(health: Mapping[str, StorageHealth | None], stored: LogStatus | None) -> LogStatus | None:

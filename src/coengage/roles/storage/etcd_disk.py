@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from coengage.config import Config
 from coengage.core.files import create_directory, lacks_inodes, sync_directory, write_atomically
-from coengage.core.identity import ClusterIdentity, process_membership
+from coengage.core.identity import are_related, process_membership
 from coengage.etcd.checksums import DamagedValueError, add_checksum, verify_checksum
 from coengage.roles.storage.admission import BOOTSTRAP_TERM, DiscardedLog
 from coengage.roles.storage.etcd_process import get_etcd_directory
@@ -180,7 +180,8 @@ class EtcdDisk:
 
 
 def _is_foreign(record: VoterRecord) -> bool:
-    return process_membership.identity.conflicts_with(ClusterIdentity(record.cluster_id))
+    cluster_id = process_membership.identity.cluster_id  # A declared copy inherits the record of its original.
+    return bool(cluster_id and record.cluster_id) and not are_related(cluster_id, record.cluster_id)
 
 
 def _read_state(path: Path) -> _SavedState:

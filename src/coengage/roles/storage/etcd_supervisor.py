@@ -12,7 +12,9 @@ import structlog
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import CorruptFileError, UnavailableError
+from coengage.core.identity import process_membership
 from coengage.core.tasks import cancel_tasks, create_task_group, wait_for_event
+from coengage.etcd.cluster_creation import assign_copy_id
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import EtcdDisk
@@ -83,7 +85,15 @@ class EtcdSupervisor:
             await asyncio.sleep(_RETRY_INTERVAL)
         while (verdict := await self._compare_database()) is not Verdict.INTACT:
             await asyncio.sleep(_RETRY_INTERVAL if verdict is Verdict.UNKNOWN else _PEER_POLL_INTERVAL)
+        await self._assign_copy_id()
         await asyncio.sleep(_RESTART_DELAY if self._config.cluster.majority > 1 else 0)
+
+    async def _assign_copy_id(self) -> None:
+        while original_id := process_membership.original_id:
+            with contextlib.suppress(UnavailableError):
+                await assign_copy_id(self._own_member, {original_id: process_membership.identity.cluster_id})
+                return
+            await asyncio.sleep(_RETRY_INTERVAL)
 
     async def _monitor_database(self) -> None:
         """Return when the database may be damaged."""

@@ -61,6 +61,7 @@ class HealthRoutes:
             pending_step = ": ".join(filter(None, [f"copying {missing_count} segments", repairer.last_error]))
         else:
             pending_step = member.wait_reason or "catching up"
+        original_id = process_membership.original_id
         health = StorageHealth(
             self._name,
             pending_step,
@@ -69,7 +70,7 @@ class HealthRoutes:
             missing_count,
             repairer.free_bytes,
             unrestorable_names=repairer.get_unrestorable_names(),
-            original_directory=process_membership.original_directory,
+            copy_ids={original_id: process_membership.identity.cluster_id} if original_id else {},
         )
         return web.Response(body=msgspec.msgpack.encode(health))
 

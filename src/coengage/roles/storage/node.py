@@ -35,8 +35,6 @@ async def run_node(config: Config) -> None:
     service = FileService(config, config.node.data_directory / "files", mounts)
     # Unmerged segments, new or repaired, leave space for the merges that free the disk.
     service.store.extra_reserved_bytes[WRITTEN_DIRECTORY] = config.node.reserved_disk_mib << 20
-    unmounted_names = sorted({WRITTEN_DIRECTORY, MERGED_DIRECTORY} - mounts.keys())
-    linked_paths = [path for path in map(service.store.get_path, unmounted_names) if path.is_symlink()]
     disk = EtcdDisk(config)
     async with (
         EtcdClient(config) as etcd,
@@ -70,14 +68,6 @@ async def run_node(config: Config) -> None:
             merged_fault = merged_disk_monitor.get_fault()
             return disk_monitor.get_fault() or (merged_fault and MERGED_DISK_FAULT + merged_fault)
 
-        def get_link_warning() -> str | None:
-            if not linked_paths:
-                return None
-            return (
-                f"erases no deleted users behind the symbolic link {linked_paths[0]}: "
-                "replace it by a mount or by log.merged_directory, and restart the node"
-            )
-
         async with service, asyncio.TaskGroup() as tasks:
             if merged_directory:
                 tasks.create_task(merged_disk_monitor.run())
@@ -87,4 +77,4 @@ async def run_node(config: Config) -> None:
             await repairer.has_caught_up.wait()
             remove_obsolete_files(disk.directory)
             tasks.create_task(run_leaderless_merges(config, etcd, files, LEADER_KEY))
-            await Registration(etcd, config, "storage", get_disk_fault, get_warning=get_link_warning).run()
+            await Registration(etcd, config, "storage", get_disk_fault).run()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from coengage.config import Config
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.etcd.client import Delete, EtcdClient, Operation, Put
+from coengage.etcd.cluster_creation import assign_copy_id
 from coengage.etcd.cluster_record import CLUSTER_ID_KEY
 from coengage.log.maintenance.listing import list_segment_files
 from coengage.log.metadata.catalog import SEGMENTS_PREFIX, read_catalog
@@ -75,11 +76,12 @@ async def prepare_recovery(
         listings = await list_segment_files(files, addresses, len(catalog.segments))
         now = await read_recovery_time(config, files)
         health = await read_storage_health(files, dict.fromkeys(addresses, _HEALTH_TIMEOUT))
-    original_paths = tuple(node.original_directory for node in health.values() if node and node.original_directory)
     if len(listings) < len(addresses):
         raise UnavailableError(f"only {len(listings)} of the {len(addresses)} remaining storage nodes list their files")
     if not all(health.values()):
         raise UnavailableError("a remaining storage node does not report whether its data directory is a copy")
+    # The empty nodes may be a majority, and must not join a declared copy under the original's ID.
+    await assign_copy_id(etcd, dict(pair for node in health.values() if node for pair in node.copy_ids.items()))
     for segment in catalog.segments:
         names = segment.name, segment.name.partition("/")[0] + "/", "/"  # An unreadable directory may hold it.
         if not any(name in listing for name in names for listing in listings.values()):
@@ -95,4 +97,4 @@ async def prepare_recovery(
         writes.append(Put(CLUSTER_ID_KEY, cluster_id.value))
     # If the later clock is wrong, the true time must reach the version before a client sees it.
     await asyncio.sleep((now.latest_ms - now.earliest_ms) / 1000)
-    return [*writes, await encode_recovery(etcd, original_paths), MARK_CHANGED]
+    return [*writes, await encode_recovery(etcd), MARK_CHANGED]
