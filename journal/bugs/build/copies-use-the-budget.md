@@ -38,3 +38,7 @@ a reread in every build. Both are worse than this bug, and neither was built.
 **The same holds for a user's newest 1,000** ([graphs2-2](future-events-evict-newest.md)). After 1,000 protected events, let 1,000
 future-dated rows arrive. If they are new, they must stay. If they are copies of evicted events, the former must stay. Without a bit per
 evicted event, both groups must be kept, and each further group adds 1,000, against 3. So ranking by the earliest copy would only help until it is evicted.
+
+**Checked again for release 0.6.0,** on paper. Both arguments hold, because the missing bit can only come from the log. A lookup there could be narrowed to the user's slot, in the segments whose
+highest timestamp reaches the new row's, as for a deletion. But one client with a wrong year puts such a timestamp into every segment, and such users into every slot, so that is the
+reread again. Clamping or refusing timestamps that are over a day ahead would remove only the first case, and no event may be refused or changed for its clock. Nothing was built.

@@ -42,3 +42,11 @@ segments. None of these was built:
 | Refuse the user's events until then | A batch is saved whole, so one returning user would stop a Kafka consumer or an import for the whole scan. |
 | Withhold them until then | Every returning user would get wrong responses, instead of only one with a resent, future-dated event. |
 | Republish the graph after an amendment, as after a retraction | It only shortens the gap in responses, and makes all servers replay the log per amendment. |
+
+**Second fix, for a small log under load.** The argument above covers only a log that is too large to read. But on a loaded machine, the scan also timed out on 60,000
+events: it had 4 s, and then started again with 1 s. Each read of the catalog or of a group of segments now restarts the 4 s, up to 7 s of the request's 10. That alone only moves the
+limit. So a scan of at most 8 MiB and 256 local segments that times out no longer commits an incomplete deletion: it gets 503, which a retry cures. Larger scans can't be
+refused like that, because a slow archive would then refuse every deletion for good. tests/log/test_paused_deletion_scan.py has both cases.
+
+We also checked two narrower forms of the rejected options, on paper. Withholding only the events up to the unread segments' highest timestamp withholds all of them once one client
+has sent a wrong year. Letting a retry resume its scan would acknowledge only complete deletions, but needs state across requests and servers, and no deletion would end during an outage of the archive.

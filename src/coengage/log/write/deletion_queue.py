@@ -63,6 +63,9 @@ class DeletionQueue(RecordQueue):
             await lock.lock_users(user_ids, min(times), now_ms, timeout)
             try:
                 scan = await self._scan.find_events(user_ids.combine_chunks(), min(times), after_revision, deadline)
+                if scan.needs_retry:
+                    refusal = UnavailableError("the read of the users' saved events timed out: send the deletion again")
+                    raise SettledWritesError(dict.fromkeys(range(len(batches)), refusal))
                 self._refuse_overtaken_batches(batches, scan.events)
                 if not scan.is_complete:
                     await self._check_recent_events(batches, user_ids.combine_chunks())

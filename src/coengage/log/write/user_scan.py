@@ -6,6 +6,7 @@ import functools
 import math
 import secrets
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -32,7 +33,10 @@ from coengage.log.write.origin import CONCURRENCY_SECONDS
 from coengage.transport.files.client import FileClient
 
 # A deletion must not wait for a large log, a damaged segment or the archive. The controller reads the rest.
-MAX_SCAN_BYTES, _SCAN_TIMEOUT = 128 << 20, 4.0
+MAX_SCAN_BYTES = 128 << 20
+_SCAN_TIMEOUT = 4.0  # Without progress.
+# Only an overload or an outage keeps a scan within these limits from finishing, so its deletion is sent again.
+_MAX_SMALL_BYTES, _MAX_SMALL_SEGMENT_COUNT = 8 << 20, 256
 _RESCAN_TIMEOUT = 1.0  # Of a second attempt, because a pause or an outage may have ended the first.
 _COMMIT_SECONDS = 2.0  # A scan leaves this long for the deletion's commit.
 _MAX_RANGE_COUNT = 16  # For more slots, one read of whole segments is cheaper.
@@ -78,6 +82,21 @@ async def read_incomplete_offsets(etcd: EtcdClient) -> dict[str, int]:
 class ScanResult(NamedTuple):
     events: pa.Table  # Their `acknowledged_at` is a lower bound.
     is_complete: bool
+    needs_retry: bool  # A small scan has timed out.
+
+
+@dataclass
+class _ScanState:
+    tables: list[pa.Table] = field(default_factory=lambda: [ROW_SCHEMAS[RecordType.EVENT].empty_table()])
+    is_small: bool = True  # Until the catalog shows otherwise.
+    report_progress: Callable[[], None] = lambda: None
+
+
+def _extend_timeout(timer: asyncio.Timeout, deadline: float) -> None:
+    """Restart _SCAN_TIMEOUT, but not beyond `deadline`, a time of `read_clock`."""
+    expiry_time = asyncio.get_running_loop().time() + min(_SCAN_TIMEOUT, deadline - read_clock())
+    if not timer.expired() and expiry_time > (timer.when() or math.inf):
+        timer.reschedule(expiry_time)
 
 
 class UserScan:
@@ -88,22 +107,23 @@ class UserScan:
         self, user_ids: pa.Array, after_timestamp: int, after_revision: int, commit_deadline: float
     ) -> ScanResult:
         """Find the users' events that follow both bounds. Within the limits, the newest segments come first."""
-        tables = [ROW_SCHEMAS[RecordType.EVENT].empty_table()]
-        scan_log = functools.partial(self._scan_log, user_ids, after_timestamp, after_revision, tables, MAX_SCAN_BYTES)
-        is_complete = False
-        remaining_seconds = commit_deadline - read_clock() - _RESCAN_TIMEOUT - _COMMIT_SECONDS
-        for timeout in min(_SCAN_TIMEOUT, max(remaining_seconds, _RESCAN_TIMEOUT)), _RESCAN_TIMEOUT:
+        state = _ScanState()
+        scan_log = functools.partial(self._scan_log, user_ids, after_timestamp, after_revision, state, MAX_SCAN_BYTES)
+        deadline = commit_deadline - _RESCAN_TIMEOUT - _COMMIT_SECONDS
+        for timeout in min(_SCAN_TIMEOUT, max(deadline - read_clock(), _RESCAN_TIMEOUT)), _RESCAN_TIMEOUT:
             try:
-                async with asyncio.timeout(timeout):
+                async with asyncio.timeout(timeout) as timer:
+                    state.report_progress = functools.partial(_extend_timeout, timer, deadline)
                     try:
                         is_complete = await scan_log()
                     except CoengageError:  # A merge may have replaced a segment.
                         is_complete = await scan_log()
-                break
+                return ScanResult(concatenate_events(state.tables), is_complete, needs_retry=False)
             except (CoengageError, TimeoutError) as error:
                 logger.warning("a deletion could not read all events with future timestamps", error=repr(error))
+                needs_retry = state.is_small and isinstance(error, TimeoutError)
             await self._etcd.get(_INCOMPLETE_PREFIX)  # During an outage, this waits for its end or fails the deletion.
-        return ScanResult(concatenate_events(tables), is_complete)
+        return ScanResult(concatenate_events(state.tables), False, needs_retry)
 
     async def find_recent_events(self, user_ids: pa.Array, start_ms: int, now_ms: int) -> pa.Table:
         """Find at least the users' events that were dated and saved after `start_ms`, or raise an error."""
@@ -111,21 +131,20 @@ class UserScan:
         def is_recent(segment: Segment) -> bool:
             return start_ms < segment.acknowledged_at <= now_ms + _MAX_CLOCK_ERROR_MS
 
-        tables = [ROW_SCHEMAS[RecordType.EVENT].empty_table()]
         async with asyncio.timeout(_SCAN_TIMEOUT):
-            await self._scan_log(user_ids, start_ms, 0, tables, math.inf, is_recent)
-        return concatenate_events(tables)
+            await self._scan_log(user_ids, start_ms, 0, state := _ScanState(), math.inf, is_recent)
+        return concatenate_events(state.tables)
 
     async def _scan_log(
         self,
         user_ids: pa.Array,
         after_timestamp: int,
         after_revision: int,
-        tables: list[pa.Table],
+        state: _ScanState,
         max_bytes: float,
         is_selected: Callable[[Segment], bool] = lambda _: True,
     ) -> bool:
-        """Append the events to `tables`, and return whether `max_bytes` sufficed."""
+        """Append the events to `state`, and return whether `max_bytes` sufficed."""
 
         def select_events(rows: pa.Table) -> pa.Table:
             rows = rows.filter(pc.greater(rows["timestamp"], after_timestamp))
@@ -148,12 +167,15 @@ class UserScan:
             if size < max_bytes:
                 (bundles if segment.is_bundle else local_segments).append(segment)
                 size += _estimate_size(segment, ranges)
+        state.is_small = not bundles and size <= _MAX_SMALL_BYTES and len(candidates) <= _MAX_SMALL_SEGMENT_COUNT
         for part in local_segments, bundles:
+            state.report_progress()
             segments = list(filter(is_relevant, await expand_bundles(archive, part)))
             for slots in ranges:
                 reader = SegmentReader(self._files, self._config.cluster.storage_nodes, slots, archive=archive)
                 async with contextlib.aclosing(reader.read_groups(segments)) as groups:
                     async for _, rows in groups:
                         if events := await asyncio.to_thread(select_events, rows):
-                            tables.append(events)
+                            state.tables.append(events)
+                        state.report_progress()
         return len(local_segments) + len(bundles) == len(candidates)
