@@ -1,5 +1,4 @@
 import asyncio
-import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -8,8 +7,18 @@ from coengage.cli.node_files import override_config
 from coengage.core.errors import InvalidInputError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient
-from coengage.etcd.membership import NODES_PREFIX, Registration, leave_cluster, read_members, remove_node
+from coengage.etcd.membership import (
+    NODES_PREFIX,
+    Registration,
+    leave_cluster,
+    probe_unconfirmed_nodes,
+    read_members,
+    remove_node,
+)
 from coengage.roles.controller.graph_file_monitor import GraphFileMonitor
+from coengage.transport.files.service import FileService
+from coengage.transport.peer_transport import PeerTransport
+from tests.support.cluster_storage import StorageCluster
 from tests.support.waiting import wait_until_async
 
 
@@ -107,21 +116,31 @@ async def test_late_attempt_of_a_grant_does_not_recreate_an_ended_lease(etcd, mo
     assert not await etcd.renew_lease(lease_id)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="core7-2: an election extends every lease")
-async def test_node_that_is_silent_for_its_lease_period_is_down_after_an_election(storage_cluster):
-    config, ttl_seconds = override_config(storage_cluster.config, node={"name": "silent"}), 45
-    async with EtcdClient(config) as etcd:
-        task = await register_node(etcd, config)
-        item = await etcd.get(NODES_PREFIX + "silent")
-        await cancel_tasks(task)
-        await etcd.put(item.key, item.value, lease=await etcd.grant_lease(ttl_seconds))
-    expiry_time = time.monotonic() + ttl_seconds
-    for index in range(3):
-        storage_cluster.kill_node(index)
-    await asyncio.sleep(expiry_time - time.monotonic())
-    for index in range(3):
-        storage_cluster.start_node(index)
-    async with EtcdClient(config) as etcd:
-        await etcd.get(item.key, timeout=90)
-        if "silent" not in [node.name for node in (await read_members(etcd)).down]:
-            pytest.fail(f"the node is not down after {ttl_seconds=}")
+async def test_only_a_silent_node_is_down_after_an_election_although_both_leases_remain(tmp_path, first_port):
+    async def list_names():
+        members = await probe_unconfirmed_nodes(await read_members(etcd), PeerTransport(cluster.config))
+        return [[node.name for node in nodes if node.role == "worker"] for nodes in members[:2]]
+
+    async def has_confirmed():
+        return "running" not in [node.name for node in (await read_members(etcd)).unconfirmed]
+
+    with StorageCluster(tmp_path, 1) as cluster:
+        silent, running = (
+            override_config(cluster.config, node={"name": name, "port": first_port + index})
+            for index, name in enumerate(["silent", "running"])
+        )
+        async with EtcdClient(cluster.config) as etcd, FileService(running, tmp_path / "files"):
+            for config in silent, running:  # Neither renews its lease.
+                task = await register_node(etcd, config)
+                item = await etcd.get(NODES_PREFIX + config.node.name)
+                await cancel_tasks(task)
+                await etcd.put(item.key, item.value, lease=await etcd.grant_lease(3600))
+            assert await list_names() == [["running", "silent"], []]
+            cluster.restart_nodes([0])
+            await etcd.get(NODES_PREFIX, timeout=90)
+            assert await list_names() == [["running"], ["silent"]]
+            task = await register_node(etcd, running)
+            cluster.restart_nodes([0])
+            await etcd.get(NODES_PREFIX, timeout=90)
+            await wait_until_async(has_confirmed, "a renewal in the new term")
+            await cancel_tasks(task)

@@ -15,6 +15,7 @@ async def test_former_leader_waits_for_several_polls_of_a_standby(monkeypatch, c
     for name in "EtcdClient", "FileClient", "ClusterClock", "acquire_leadership":
         monkeypatch.setattr(node, name, MagicMock())
     sleep = AsyncMock()
+    monkeypatch.setattr(node, "_accept_probes", MagicMock())
     monkeypatch.setattr(node, "asyncio", Mock(TaskGroup=asyncio.TaskGroup, sleep=sleep))
     monkeypatch.setattr(node, "Registration", lambda *_: AsyncMock())
     monkeypatch.setattr(node, "list_nodes", AsyncMock(return_value=[Mock()] * controller_count), raising=False)

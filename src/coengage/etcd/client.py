@@ -187,10 +187,10 @@ class EtcdClient(EtcdGateway):
 
         return int((await self.call("lease/grant", create_request, "idempotent_write"))["ID"])
 
-    async def renew_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> bool:
-        """Return False if `lease` has expired."""
+    async def renew_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> int:
+        """Return etcd's Raft term at the renewal, or 0 if `lease` has expired."""
         response = await self.call("lease/keepalive", {"ID": str(lease)}, timeout=timeout)
-        return int(response["result"].get("TTL", 0)) > 0
+        return decode_raft_term(response["result"]) if int(response["result"].get("TTL", 0)) > 0 else 0
 
     async def revoke_lease(self, lease: int, *, timeout: float = DEFAULT_TIMEOUT) -> None:
         with contextlib.suppress(LeaseExpiredError):

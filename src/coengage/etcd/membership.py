@@ -17,6 +17,7 @@ from coengage.core.identity import process_membership
 from coengage.core.resources import read_machine_memory
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.transport.peer_transport import PeerTransport
 
 NODES_PREFIX = "/nodes/"
 KNOWN_NODES_PREFIX = "/known-nodes/"
@@ -26,6 +27,7 @@ LEASE_TTL_SECONDS = 10
 _RENEWALS_PER_TTL = 4
 _RETRY_INTERVAL = 0.25
 _LEAVE_TIMEOUT = 2.0
+_PROBE_TIMEOUT = 2.0
 _MAX_CRASH_INTERVAL = 600.0
 
 logger = structlog.get_logger(__name__)
@@ -49,6 +51,7 @@ class NodeInfo(msgspec.Struct, frozen=True):
     setting_digests: dict[str, str] | None = None  # See compute_setting_digests. Since format version 2.
     event_types: tuple[str, ...] = ()  # Only of a server. Since format version 2.
     public_address: str | None = None  # Only of a server: the "host:port" of its HTTP API.
+    raft_term: int = 0  # etcd's, at the last renewal of the node's lease.
 
     @property
     def host(self) -> str:
@@ -59,6 +62,8 @@ class Members(NamedTuple):
     live: list[NodeInfo]
     down: list[NodeInfo]  # Their leases have ended, and they have neither left nor been removed.
     departed: Sequence[NodeInfo] = ()  # Servers and workers that have left, and whose disks may still hold user data.
+    # The nodes of `live` without a renewal since etcd's last election, which has restarted their leases.
+    unconfirmed: Sequence[NodeInfo] = ()
 
 
 def group_by_setting(nodes: Iterable[NodeInfo], names: Iterable[str] = ()) -> dict[str, dict[str | None, list[str]]]:
@@ -88,7 +93,18 @@ async def read_members(etcd: EtcdClient) -> Members:
     result = await etcd.txn([], [Range(prefix, prefix=True) for prefix in prefixes])
     live_nodes, known_nodes, departed_nodes = (list(map(_decode_node, read.items)) for read in result.ranges)
     live_names = {node.name for node in live_nodes}
-    return Members(live_nodes, [node for node in known_nodes if node.name not in live_names], departed_nodes)
+    down_nodes = [node for node in known_nodes if node.name not in live_names]
+    unconfirmed_nodes = [node for node in live_nodes if node.raft_term < result.raft_term]
+    return Members(live_nodes, down_nodes, departed_nodes, unconfirmed_nodes)
+
+
+async def probe_unconfirmed_nodes(members: Members, transport: PeerTransport) -> Members:
+    """Return `members` with each unconfirmed node as down, unless it completes a handshake."""
+    probes = (transport.read_identity(node.address, _PROBE_TIMEOUT) for node in members.unconfirmed)
+    answers = zip(members.unconfirmed, await asyncio.gather(*probes), strict=True)
+    silent_nodes = {node.name: node for node, identity in answers if identity is None}
+    live_nodes = [node for node in members.live if node.name not in silent_nodes]
+    return Members(live_nodes, [*members.down, *silent_nodes.values()], members.departed)
 
 
 async def remove_node(etcd: EtcdClient, name: str) -> bool:
@@ -175,10 +191,11 @@ class Registration:
         await function()
 
     async def _refresh_key(self) -> None:
-        if not self._lease or not await self._etcd.renew_lease(self._lease):
+        while not (raft_term := self._lease and await self._etcd.renew_lease(self._lease)):
             self._lease, self._stored_node = await self._etcd.grant_lease(self._ttl_seconds), None
         if not (self.is_registered.is_set() or process_membership.follows_orderly_stop):
             await self._count_crashes()
+        self._node = msgspec.structs.replace(self._node, raft_term=raft_term)  # Each election costs one write.
         node = msgspec.structs.replace(
             self._node, fault=self._get_fault(), stray_paths=process_membership.stray_paths, warning=self._get_warning()
         )

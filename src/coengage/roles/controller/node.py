@@ -1,6 +1,8 @@
 """The controller role: it leads, or waits to."""
 
 import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 from functools import partial
 
 import structlog
@@ -20,8 +22,11 @@ from coengage.roles.controller.leadership import RENEWAL_INTERVAL, Leadership, L
 from coengage.roles.controller.published_window import read_published_aggregates
 from coengage.roles.controller.retraction_check import is_cut_retracted
 from coengage.roles.controller.switch_driver import SwitchDriver
+from coengage.transport.addresses import bind_port
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
+from coengage.transport.peer_transport import PeerTransport
+from coengage.transport.security import resolve_bind_address
 
 REELECTION_DELAY = 3 * RENEWAL_INTERVAL  # After a term. A standby polls once per RENEWAL_INTERVAL.
 
@@ -29,7 +34,12 @@ logger = structlog.get_logger(__name__)
 
 
 async def run_node(config: Config) -> None:
-    async with EtcdClient(config) as etcd, FileClient(config) as files, asyncio.TaskGroup() as tasks:
+    async with (
+        _accept_probes(config),
+        EtcdClient(config) as etcd,
+        FileClient(config) as files,
+        asyncio.TaskGroup() as tasks,
+    ):
         registration = Registration(etcd, config, "controller")
         tasks.create_task(registration.run())
         await registration.is_registered.wait()
@@ -46,6 +56,14 @@ async def run_node(config: Config) -> None:
             except* (LeadershipLostError, UnavailableError) as errors:
                 logger.warning("not leading", cause=repr(errors.exceptions[0]))
             await asyncio.sleep(RENEWAL_INTERVAL)
+
+
+@contextlib.asynccontextmanager
+async def _accept_probes(config: Config) -> AsyncIterator[None]:
+    """Complete the handshakes of `probe_unconfirmed_nodes`, as the file service of every other role does."""
+    listener = bind_port(resolve_bind_address(config), config.node.port)
+    with contextlib.closing(await PeerTransport(config).listen(asyncio.Protocol, listener)):
+        yield
 
 
 async def _run_term(config: Config, leadership: Leadership, files: FileClient) -> None:

@@ -10,7 +10,7 @@ from msgspec import Meta, Struct
 
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import RetainedEvents, RowTotals, VersionMemory
-from coengage.etcd.membership import read_members
+from coengage.etcd.membership import probe_unconfirmed_nodes, read_members
 from coengage.log.metadata.restore_state import read_restore_state
 from coengage.log.metadata.status import LogStatus, combine_log_status, read_log_status, read_storage_health
 from coengage.log.read.cut import read_newest_offset
@@ -124,7 +124,8 @@ async def read_cluster_status(context: ServerContext) -> Status:
     timeouts = {
         address: _LIVE_NODE_TIMEOUT if address in live_addresses else _DOWN_NODE_TIMEOUT for address in addresses
     }
-    storage_health, silent_shards = await asyncio.gather(
+    members, storage_health, silent_shards = await asyncio.gather(
+        probe_unconfirmed_nodes(members, _get_transport(context)),
         read_storage_health(context.files, timeouts),
         find_silent_shards(config, _get_transport(context), controller, live_addresses),
     )
