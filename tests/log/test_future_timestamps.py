@@ -71,7 +71,7 @@ async def test_server_with_a_wrong_clock_keeps_a_returning_users_event_after_a_p
         emulate_suspend(patch, 20)
         shift_clock(patch, -3600)
         body = bytearray(json.dumps([{"user_id": "user", "item_id": "item"}]).encode())
-        request = HttpRequest("POST", "/v1/events", b"", {}, [], True, body, read_clock())
+        request = HttpRequest("POST", "/v1/events", b"", {}, [], True, body, received_at=read_clock())
         await send_events(SimpleNamespace(config=log.config, log_writer=log.writer), request, EventsQuery())
     assert [row[3] for row in await log.read_all_rows()] == [pytest.approx(get_time_ms(), abs=600_000)]
 
