@@ -36,7 +36,7 @@ ALLOWED_IMPORTS = {
     "evaluation": ALGORITHMS | {"build", "recommender"},
     "cli": ALGORITHMS
     | NETWORK
-    | {"build", "client", "evaluation", "kafka", "log", "publication", "recommender", "roles"},
+    | {"build", "client", "evaluation", "kafka", "log", "migrations", "publication", "recommender", "roles"},
 }
 # The sibling subpackages that each subpackage may import.
 ALLOWED_SIBLINGS = {
