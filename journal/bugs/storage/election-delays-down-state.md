@@ -12,6 +12,9 @@ seen this, and its margin after a storage fault had then been raised.
 its lease proves nothing. The status then probes that node, and lists it as `down` unless it completes a handshake within 2 s. Controllers had no
 listening port for that, and now have one. No clocks are compared.
 
+Under `up`, we paused a server and a controller, and killed all storage nodes 3 s later. In three trials each, side by side on a busy machine, 0.5.1 listed both as `down` after
+22.8, 22.4 and 22.6 s. Now the first status that answers does, after 13.8, 11.5 and 11.3 s. No running server, controller or worker was listed as `down`.
+
 **Rejected: a stored heartbeat time.** The age of a heartbeat survives an election only if each one is a write. We measured the CPU time of three etcd members for one heartbeat
 of each of 1,000 nodes, in three alternating runs on a busy machine (journal/experiments/heartbeat_cost.py):
 

@@ -48,6 +48,8 @@ So `migrations/directory_paths.py` reads the earlier paths once. It asks for a d
 
 ## Costs and limits
 
+The source lost 527 lines and gained 369, of which the command and the migration are 120. We had expected to save more: the new ID and the machine's ID take most of the rest.
+
 - One command after a move. A volume for `files` or `etcd` must be a mount.
 - Each start lists the node's files once more, to find links.
 - The claim in `log.merged_directory` is gone. It stopped an undeclared clone with a shared merged directory, if the original had run since. With equal paths
@@ -56,4 +58,6 @@ So `migrations/directory_paths.py` reads the earlier paths once. It asks for a d
   It must be declared before it starts.
 - After `cp` to a new `log.merged_directory`, the node no longer compares and deletes the old segments. Telling two mounts of one directory apart took probe files.
 
-**Tests.** tests/cluster/test_declared_copies.py, and tests/archive/test_copied_cluster.py and test_archive_claims.py.
+**Tests.** tests/cluster/test_declared_copies.py, and tests/archive/test_copied_cluster.py and test_archive_claims.py. We also filled a cluster of the installed 0.5.1 with three links, an archive,
+a merged directory and a backup. It was refused, and after the changelog's step it started and continued its backup. A declared copy deleted a user and built, and the checksums of the original's
+archive, merged directory and backup stayed the same.
