@@ -53,6 +53,8 @@ def measure_import(cluster: LocalCluster, location: str, flags: list[str]) -> No
     worker_size = max(psutil.Process(node["pid"]).memory_info().rss for node in cluster.get_nodes("worker"))
     print(f"{flags}: {event_count:,} events in {seconds:.1f} s, {event_count / seconds / 1e6:.1f}M events/s")
     print(f"  CPU-ns per event: {nanoseconds}; a worker has {worker_size >> 20} MiB")
+    if cluster.run_command("status")["build"]["build_id"]:
+        print("  The first build has started, so the workers' figures include it.")
     if times := [bundle.acknowledged_at / 1000 - start_time for bundle in asyncio.run(read_bundles(cluster))]:
         print(f"  50%, 90% and all of {len(times)} bundles after {np.percentile(times, [50, 90, 100]).round(1)} s")
 

@@ -25,6 +25,7 @@ from coengage.log.imports.importer import plan_bundles
 from coengage.log.imports.jobs import cancel_job
 from coengage.log.imports.messages import ListedFile
 from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.recovery import give_up_segments
 from coengage.log.read import reader
 from coengage.log.read.retractions import EventRange
 from coengage.log.read.user_events import read_user_events
@@ -32,6 +33,7 @@ from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.user_scan import UserScan
 from tests.support.archived_log import intercept_steps
 from tests.support.cluster_storage import StorageCluster
+from tests.support.damaged_log import run_fast_maintenance, wait_for_damaged_names
 from tests.support.event_log import FUTURE_MS, open_log
 from tests.support.importing_log import open_importer, pause_calls
 from tests.support.waiting import wait_until_async
@@ -172,6 +174,19 @@ async def test_repeated_file_is_saved_again_only_if_it_has_changed_or_was_retrac
     assert len(await log.read_all_rows()) == 40
     assert await import_directory() == (10, 1)
     assert len(await log.read_all_rows()) == 50
+
+
+async def test_repeated_import_restores_a_segment_that_was_given_up(log, importer, monkeypatch):
+    offset = await importer.import_events(*(log.generate_events(SEGMENT_ROW_COUNT) for _ in range(2)))
+    segment, _ = await expand_bundles(log.archive, (await read_catalog(log.etcd)).bundles)
+    await log.archive.delete_file(segment.name)
+    async with run_fast_maintenance(log, monkeypatch):
+        await wait_for_damaged_names(log, [segment.name])
+        await give_up_segments(log.etcd, log.files, log.addresses, [segment.name])
+        await wait_for_damaged_names(log, [])
+    assert [row[4] for row in await log.read_all_rows()] == [offset] * SEGMENT_ROW_COUNT
+    assert (await importer.run_import()).accepted == 2 * SEGMENT_ROW_COUNT
+    assert {row[:4] for row in await log.read_all_rows()} == {row[:4] for row in log.get_expected_rows()}
 
 
 @pytest.mark.parametrize("step_count", range(1, 24, 2))
