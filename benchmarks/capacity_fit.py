@@ -1,6 +1,7 @@
 """Fit the capacity model to the runs of at most 10M nodes in capacity_runs.toml, and print its error on every run."""
 
 import json
+import math
 import tomllib
 from pathlib import Path
 
@@ -17,8 +18,9 @@ MAX_FITTED_NODES = 10_000_000
 def load_runs(coefficients):
     """Yield each run's name, scenario and measured values."""
     for name, run in tomllib.loads(RUNS_PATH.read_text()).items():
-        parts = Workload(**run["workload"]), Machine(**run.get("machine", {})), Layout(**run.get("layout", {}))
-        yield name, Scenario(*parts, run.get("live_seconds", 0), coefficients, has_fingerprints=False), run["measured"]
+        layout = Layout(**{"event_budget": math.inf} | run.get("layout", {}))
+        parts = Workload(**run["workload"]), Machine(**run.get("machine", {})), layout
+        yield name, Scenario(*parts, run.get("live_seconds", 0), coefficients), run["measured"]
 
 
 def is_fitted(scenario):

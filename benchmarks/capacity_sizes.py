@@ -71,10 +71,11 @@ def measure_live_state(population, manifest, directory):
                 yield second, measured
 
 
-def print_run(name, workload, measured, **values):
+def print_run(name, workload, measured, layout=None, **values):
     print(f'["{name}"]')
-    for key, table in ("workload", workload), ("measured", measured):
-        print(f"{key} = {{ {', '.join(tomli_w.dumps(table).splitlines())} }}")
+    for key, table in ("workload", workload), ("layout", layout), ("measured", measured):
+        if table:
+            print(f"{key} = {{ {', '.join(tomli_w.dumps(table).splitlines())} }}")
     print(tomli_w.dumps(values), flush=True)
 
 
@@ -82,13 +83,18 @@ def print_run(name, workload, measured, **values):
 @click.option("--nodes", default=2_000_000, help="Smaller graphs than the default get longer lists.")
 @click.option("--user-share", default=Population.user_share)
 @click.option("--logs", default=1, help="Generated logs of the same nodes, to vary the events per node.")
+@click.option(
+    "--task-memory", type=int, help="Few bytes give many partitions. Only the written bytes are then printed."
+)
 @click.option("--threads", default=1)
-def main(nodes, user_share, logs, threads):
+def main(nodes, user_share, logs, task_memory, threads):
     population = Population(nodes, user_share=user_share)
     with tempfile.TemporaryDirectory() as directory:
         source = FileEventSource(population, Path(directory), logs)
         executor = ProfilingExecutor(RecordingStore(Path(directory), "graph"), threads)
-        config = parse_config({"ranking": {"tune": False}})
+        config = parse_config(
+            {"ranking": {"tune": False}, "build": {"task_memory": task_memory} if task_memory else {}}
+        )
         options = {"build_id": "graph", "log_offset": 0, "cut_time_ms": END_TIME_MS, "shard_count": 1}
         manifest = build_graph(executor, source, config, **options)
         merge_seconds, *graph_seconds = (stage.cpu_seconds for stage in executor.stages)
@@ -97,6 +103,11 @@ def main(nodes, user_share, logs, threads):
         executor.store.delete_files(manifest.export_files)
         name = f"in one process, {nodes / 1e6:g}M nodes, {user_share:.0%} users, {source.row_count / 1e6:.0f}M events"
         workload = {"user_count": manifest.user_count, "item_count": manifest.item_count}
+        if task_memory:
+            workload["history_event_count"] = source.row_count
+            measured, layout = {"written_bytes": measured["written_bytes"]}, {"task_memory": task_memory}
+            print_run(f"{name}, small tasks", workload, measured, layout=layout)
+            return
         live_states = dict(measure_live_state(population, manifest, Path(directory)))
         measured["engine_seconds"] = live_states[LIVE_SECONDS[0]].pop("engine_seconds")
         print_run(name, workload | {"history_event_count": source.row_count}, measured)

@@ -32,7 +32,8 @@ def test_plan_has_the_fewest_workers_that_meet_its_constraints(user_count, item_
     min_budget = min(EVENTS_PER_USER * user_count, plan.history_event_count)
     smaller_count = max((count for count in WORKER_COUNTS if count < worker_count), default=1)
     smaller_plan = plan_capacity(workload, MACHINE, 2, 1, worker_count=smaller_count, shard_count=plan.shard_count)
-    assert worker_count == 2 or smaller_plan.build_seconds >= 1500 or smaller_plan.event_budget < min_budget
+    is_late = smaller_plan.build_seconds >= 1500 or 2 * smaller_plan.live_memory >= smaller_plan.live_memory_limit
+    assert worker_count == 2 or is_late or smaller_plan.event_budget < min_budget
 
 
 def test_coefficients_are_the_fit_of_the_recorded_runs():
@@ -89,15 +90,37 @@ def test_write_limit_adds_workers_or_lengthens_the_refresh_interval():
     assert all(5e12 < plan["roles"]["worker"]["daily_write_bytes"] <= 10e12 for plan in (hourly, chosen))
 
 
-def test_only_a_graph_that_fits_is_replicated():
-    assert run_plan("--shards 16 --history 1d")["replicated_list_share"] == 1
-    assert run_plan("--shards 16 --items 2e9 --event-budget 20e9")["replicated_list_share"] < 0.5
+def test_only_a_graph_that_fits_is_complete():
+    small, large = run_plan("--shards 16 --history 1d"), run_plan("--shards 16 --items 2e9 --event-budget 200e9")
+    assert (small["replicated_list_share"], small["larger_clusters"]) == (1, [])
+    larger_shares = [cluster["replicated_list_share"] for cluster in large["larger_clusters"]]
+    assert large["replicated_list_share"] < min(larger_shares) < max(larger_shares) < 1
+
+
+def test_servers_follow_the_list_share_and_the_resident_versions():
+    workload = "--users 900e6 --items 2e9 --events-per-day 40e9"
+    default, fuller = run_plan(workload), run_plan(f"{workload} --list-share 0.25")
+    assert default["resident_version_count"] == 1 and default["event_budget"] >= 147e9
+    assert 0.2 <= default["replicated_list_share"] < 0.25 <= fuller["replicated_list_share"]
+    assert default["shard_count"] < fuller["shard_count"]
+    with pytest.raises(InvalidInputError, match="the bottleneck is the servers' memory"):
+        run_plan(f"{workload} --resident-versions 2")
+
+
+def test_server_memory_is_that_of_the_measured_run():
+    """The figures are those of the last version of `tests.faults.growth_run`."""
+    workload = Workload(775e3, 1725e3, 40.4e6, 1000, 100, refresh_seconds=100)
+    plan = plan_capacity(workload, Machine(4, 2 << 30), 2, 1200, worker_count=1, shard_count=2, server_count=4)
+    assert plan.server_memory_bytes == pytest.approx(1724 << 20, rel=0.1)
+    assert plan.replicated_list_share == pytest.approx(0.31, abs=0.1)
 
 
 def test_attributes_take_memory_on_every_server():
     without, with_four = (run_plan(f"--shards 16 --history 1d --items 1e7 --attributes {count}") for count in (0, 4))
-    assert with_four["server_memory_bytes"] - without["server_memory_bytes"] == pytest.approx(2 * 4 * 8 * 1e7)
-    without, with_one = (run_plan(f"--shards 16 --items 2e9 --attributes {count}") for count in (0, 1))
+    assert with_four["server_memory_bytes"] - without["server_memory_bytes"] == pytest.approx(2 * 4 * 4 * 1e7, rel=0.01)
+    without, with_one = (
+        run_plan(f"--shards 16 --items 2e9 --event-budget 90e9 --attributes {count}") for count in (0, 1)
+    )
     assert with_one["replicated_list_share"] < without["replicated_list_share"]
 
 

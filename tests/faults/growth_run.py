@@ -159,6 +159,7 @@ async def run_cluster(directory, limit_mib, shard_count, replica_count, populati
     hosts = {"servers": server_hosts} | dict.fromkeys(("storage", "controllers", "workers"), ("127.0.0.1",))
     with reserve_ports() as first_port, contextlib.ExitStack() as stack:
         settings = {"serving": {"shards": shard_count, "processes": 1}, "node": {"threads": 4}}
+        settings["build"] = {"exportable_versions": 0}  # For the disk.
         deployment, cgroups = Deployment(directory, hosts, first_port, settings=settings), []
         for node in deployment.get_nodes("server"):
             cgroups.append(

@@ -212,3 +212,36 @@ because more workers and shards raise the default budget. Its default limit is 4
 | --- | --: | --: | --: | --: | --: |
 | The default, if each worker's disk has 35 GB or more | 2.24B | 288 s | 7,739 | 6.7 GiB | 10.0 GiB |
 | 160 per user | 496M | 88 s | 2,206 | 2.0 GiB | 5.3 GiB |
+
+## Declared memory and pruned lists
+
+The model had been too low on memory, writes and CPU. At 150M nodes it predicted 19.7 GiB per server, and 24 GB were not enough. It now calls the servers' own
+[division of the memory](declared-memory.md) and their estimate of the live tables, and counts the activities that a server keeps for its peers.
+File sizes, live state and task CPU are refitted to four new runs of 2M nodes, on a busy machine.
+
+| Quantity | Before | Now |
+| --- | --- | --- |
+| User files | 160 B per user, 9.9 B per event | 177 B per user, 3.7 B per event |
+| Item IDs, which are integers | 26 B | 10.5 B |
+| Live state | 33 B per event, and a term per user | 31 B per event, and 1.16 times the estimated tables |
+| One copy of a build's files | 1.8 kB per node, 52 B per event | 1.9 kB per user, 1.1 kB per item, 46 B per event, and the term below |
+| Loading | Fitted to the serial load | The download, and the [measured](../publication/overlapped-load.md) copy and validation |
+
+**Why the writes were too low.** Small builds have few partitions, each with many events per item, so an item's ID and totals are written once for many events.
+At the reference load, a partition has one event per 100 items. We ran the 2M nodes again with 1,024 partitions instead of 64, and the build wrote 25% more.
+The new term is 15 B per event, times `log(1 + items per event of a partition)`. Its form is a guess, and four coefficients now rest on four runs.
+A build of the reference load then writes 46 TB, instead of 29.
+
+| Check, not fitted | Estimate | Measured |
+| --- | --: | --: |
+| A server's peak: 2.5M nodes, two resident versions | 1,645 MiB | 1,724 MiB |
+| Its share of the list entries | 37% | 31% |
+| A server's peak: 1.25M nodes, swaps and faults | 1,082 MiB | 1,262 MiB |
+| 150M nodes, release 0.5.1: the stages | 173 s | 442 s |
+| Their CPU time; their bytes | 15,900 s; 1.06 TB | 26,300 s; 1.45 TB |
+
+The last two rows remain wrong. That build's workers were idle for half of the time, waiting for reads that have since moved to threads, so we did not fit the model to it.
+It needs a new run on separate machines.
+
+**The target of 80 machines is missed: the plan has 107.** Servers fell from 87 with 3 replicas to 44 with 4. But the limit of 10 TB of writes a day now needs 56 workers
+instead of 36. Without that limit, 26 suffice, and the plan has 81 machines.

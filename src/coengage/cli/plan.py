@@ -6,7 +6,7 @@ import click
 
 from coengage.build.plan import EVENTS_PER_USER
 from coengage.cli.capacity.model import SECONDS_PER_DAY, Layout, Machine, Workload
-from coengage.cli.capacity.planner import plan_capacity
+from coengage.cli.capacity.planner import MIN_LIST_SHARE, plan_capacity
 from coengage.cli.options import json_option
 from coengage.cli.output import print_json, print_table
 from coengage.config.base import parse_duration
@@ -33,8 +33,14 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
     type=_COUNT,
     help="The least mean that the graph must keep. Above the default, set build.event_budget as printed.",
 )
+@click.option(
+    "--list-share",
+    default=MIN_LIST_SHARE,
+    type=click.FloatRange(0, 1),
+    help="The least share of the item lists to keep.",
+)
 @click.option("--build-time", default="45m", type=parse_duration, metavar="DURATION", help="From the cut until served.")
-@click.option("--replicas", default=3, type=click.IntRange(2), help="At least this many per shard.")
+@click.option("--replicas", default=4, type=click.IntRange(2), help="At least this many per shard.")
 @click.option("--cores", default=32, type=click.IntRange(1), help="Per machine.")
 @click.option("--memory-gib", default=256, type=click.IntRange(1), help="Per machine.")
 @click.option("--network-gbit", default=25.0, type=click.FloatRange(0.01), help="Per machine, sent plus received.")
@@ -53,6 +59,7 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
 @click.option("--processes", "process_count", type=_LAYOUT_COUNT, help="Use this count per server.")
 @click.option("--workers", "worker_count", type=_LAYOUT_COUNT, help="Use this count.")
 @click.option("--storage-nodes", "storage_count", type=click.IntRange(1, 7), help="Use this count.")
+@click.option("--resident-versions", "resident_version_count", type=click.IntRange(1, 2), help="Use this count.")
 @click.option("--event-budget", type=click.FloatRange(1, 1e15), help="Use this instead of the cluster's default.")
 @json_option
 def command(
@@ -64,6 +71,7 @@ def command(
     history: float,
     archive: bool,
     events_per_user: float,
+    list_share: float,
     build_time: float,
     replicas: int,
     cores: int,
@@ -92,7 +100,15 @@ def command(
     machine = Machine(cores, memory_gib * _GIB, network_gbit * 1e9 / 8)
     fixed = {name: value for name, value in layout.items() if value is not None}
     plan = plan_capacity(
-        workload, machine, replicas, build_time, events_per_user, worker_writes_tb * 1e12, intervals[1:], **fixed
+        workload,
+        machine,
+        replicas,
+        build_time,
+        events_per_user,
+        list_share,
+        worker_writes_tb * 1e12,
+        intervals[1:],
+        **fixed,
     )
     if as_json:
         print_json(plan)
@@ -105,13 +121,20 @@ def command(
     click.echo(
         f"serving.shards = {plan.shard_count}, serving.processes = {plan.process_count}, "
         f'build.refresh_interval = "{plan.refresh_seconds:g}s",\n'
-        f'build.task_memory = "{plan.task_memory >> 20}MiB", serving.live_memory = "{plan.live_memory >> 20}MiB"\n'
+        f'build.task_memory = "{plan.task_memory >> 20}MiB", '
+        f"serving.resident_versions = {plan.resident_version_count}\n"
         f"History: {history / SECONDS_PER_DAY:g} days, {plan.history_event_count:,} events. "
         "The log keeps growing unless build.history_window and log.retention are set.\n"
         f"Event budget: {plan.event_budget:,}, so the graph retains {plan.retained_share:.1%} of the events\n"
-        f"Replicated on every server: {plan.replicated_list_share:.1%} of the item lists\n"
+        f"Item lists: {plan.replicated_list_share:.1%} of the entries stay\n"
         f"Memory: {plan.server_memory_bytes / _GIB:,.1f} GiB per server, "
         f"{plan.worker_memory_bytes / _GIB:,.1f} GiB per worker\n"
+        f"Live events: {plan.live_memory / _GIB:,.1f} GiB per server, of at most {plan.live_memory_limit / _GIB:,.1f}\n"
         f"Serving: {plan.serving_cores:g} busy cores in server and storage processes\n"
         f"Build: {plan.build_seconds:,} s until served, {plan.build_cpu_seconds:,} CPU-seconds"
     )
+    for larger in plan.larger_clusters:
+        click.echo(
+            f"With {larger.server_count} servers of {larger.memory_bytes / _GIB:,.0f} GiB in "
+            f"{larger.shard_count} shards, {larger.replicated_list_share:.1%} of the entries would stay"
+        )

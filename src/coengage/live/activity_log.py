@@ -37,7 +37,7 @@ MAX_FRAME_BLOCK_COUNT = 1000  # A quiet log has one small block per read, and ea
 # remains, for the counters only. That bounds what a server must apply when it loads a version.
 COMPLETE_ACTIVITY_COUNT = 16_000_000
 ACTIVITY_BYTES = np.dtype((np.void, get_size(Activity)))  # NumPy copies these faster than records with fields.
-_ROW_SIZE = get_size(int) + KEYS_PER_ACTIVITY * get_size(UInt32) + get_size(Activity)
+ROW_SIZE = get_size(int) + KEYS_PER_ACTIVITY * get_size(UInt32) + get_size(Activity)
 _BLOCK_OVERHEAD = 600  # The bytes of a block's Python objects.
 
 
@@ -50,7 +50,7 @@ class ActivityBlock(NamedTuple):
         return ActivityBlock(self.offsets[rows], self.keys[rows], self.activities[rows])
 
     def get_size(self) -> int:
-        return _ROW_SIZE * len(self.keys) + _BLOCK_OVERHEAD if len(self.keys) else 0
+        return ROW_SIZE * len(self.keys) + _BLOCK_OVERHEAD if len(self.keys) else 0
 
 
 class ActivityFrame(msgspec.Struct, array_like=True):
@@ -102,7 +102,7 @@ class ActivityLog:
         self._sizes = Counter[int]()  # In bytes, by the minute of the blocks' newest time.
 
     def limit_complete_size(self, size: int) -> None:
-        self._max_complete_count = min(self._max_complete_count, size // _ROW_SIZE)
+        self._max_complete_count = min(self._max_complete_count, size // ROW_SIZE)
 
     def get_size(self) -> int:
         with self._lock:

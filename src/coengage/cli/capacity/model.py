@@ -7,7 +7,7 @@ Each quantity is a sum of terms that follow the system's structure, times coeffi
 import json
 import math
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
@@ -19,15 +19,15 @@ from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
 from coengage.config import Config
 from coengage.core.cluster_counts import get_level_sizes
-from coengage.core.memory_division import divide_memory
+from coengage.core.memory_division import EVENT_SHARE, MemoryDivision, divide_memory
 from coengage.core.slots import SLOT_COUNT
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import WORD_SIZE
-from coengage.jit.types import UInt32, get_size
-from coengage.live.counters import ItemCounter
-from coengage.live.state import MAX_COUNTER_COUNT, UserActivity
-from coengage.live.user_events import LiveEvent
-from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND
+from coengage.live.activity_log import COMPLETE_ACTIVITY_COUNT, ROW_SIZE
+from coengage.live.pool import PROTECTED_SECONDS
+from coengage.live.version_size import estimate_table_bytes
+from coengage.roles.controller.server_memory import MIN_REPLICAS_FOR_SWAP, UNPRUNABLE_SHARE
+from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND, count_load_threads
 
 Terms = dict[str, float]
 
@@ -42,12 +42,10 @@ _OPERAND_READS_PER_ROW = 35
 # An assumption: the fitted runs reach 2,000. Beyond it, batches take longer than their interval.
 _MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
 _POOL_ENTRY_BYTES, _MAX_POOL_ENTRIES_PER_CLUSTER = 12, 1024  # Every server has the cluster queues of all shards.
-_RECORDED_LIVE_EVENT_SIZE = 17  # Of an event's key and record, in the fitted runs.
-_PROCESS_BYTES = 250e6
-BYTES_PER_ATTRIBUTE = 8  # Per item: a 4-byte cell, and its share of the values and their lists of items.
-REFERENCE_BYTES_PER_ITEM = 6  # The exact counts of an item's live events and of their shards, for deletions.
-_LIVE_SHARE = 0.2  # Of a version's memory.
-_MAX_LIVE_TABLE_USERS = 1 << 20  # Up to this count, the users of a shard make more pages of its hash tables resident.
+_PROCESS_BYTES = 210e6
+_BYTES_PER_ATTRIBUTE = 4  # Per item. A category takes about 1, and a seller about 6.
+# Measured: see journal/decisions/publication/overlapped-load.md.
+_SWITCH_SECONDS, _COPY_SECONDS_PER_BYTE, _VALIDATION_SECONDS_PER_BYTE = 1.5, 1e-9, 0.35e-9
 
 
 @dataclass(frozen=True)
@@ -80,8 +78,9 @@ class Layout:
     storage_count: int = 3
     task_memory: int = _DEFAULTS.build.task_memory
     batch_seconds: float = _DEFAULTS.serving.max_batch_delay
-    event_budget: float | None = None  # Unset, these two have the cluster's defaults.
+    event_budget: float | None = None  # Unset, these three have the cluster's defaults.
     replicated_memory: float | None = None
+    resident_version_count: int | None = None
     round_count: int = 0  # Of a batch's remote reads, in the recorded runs of releases that sharded the item lists.
 
 
@@ -96,7 +95,6 @@ class Scenario:
     layout: Layout
     live_seconds: float = 0  # The span of the log that `live_bytes` covers.
     coefficients: Mapping[str, Terms] = field(default_factory=load_coefficients)
-    has_fingerprints: bool = True  # The recorded runs predate them.
 
     def estimate(self, quantity: str) -> float:
         return sum(self.coefficients[quantity][name] * value for name, value in QUANTITIES[quantity](self).items())
@@ -106,18 +104,44 @@ class Scenario:
         return math.prod(get_level_sizes(int(self.workload.user_count)))
 
     @cached_property
-    def version_memory(self) -> int:
-        process_bytes = int(_PROCESS_BYTES * (1 + self.layout.process_count))
-        return divide_memory(int(self.machine.memory_bytes), process_bytes).graph_bytes // 2
+    def memory(self) -> MemoryDivision:
+        return divide_memory(int(self.machine.memory_bytes), int(_PROCESS_BYTES * (1 + self.layout.process_count)))
+
+    @property
+    def resident_version_count(self) -> int:
+        has_replicas = self.layout.server_count >= MIN_REPLICAS_FOR_SWAP * self.layout.shard_count
+        return self.layout.resident_version_count or (1 if has_replicas else 2)
+
+    @cached_property
+    def table_bytes(self) -> int:
+        return estimate_table_bytes(
+            int(self.workload.user_count), int(self.workload.item_count), self.layout.shard_count
+        )
+
+    @property
+    def file_memory(self) -> int:
+        return self.memory.graph_bytes // self.resident_version_count - self.table_bytes
+
+    @property
+    def item_bytes(self) -> float:
+        """The files that every server holds, other than the item lists."""
+        attribute_bytes = _BYTES_PER_ATTRIBUTE * self.workload.attribute_count * self.workload.item_count
+        return self.estimate("item_id_bytes") + self.estimate("common_bytes") + attribute_bytes
 
     @cached_property
     def event_budget(self) -> float:
-        thread_count = self.layout.worker_count * self.machine.core_count
-        workload, last_day_count = self.workload, self.count_retained_events(0)
-        user_budget = max(
-            derive_user_budget(workload.user_count, last_day_count, self.read_event_count), workload.min_event_count
+        if self.layout.event_budget:
+            return self.layout.event_budget
+        workload, last_day_count, costs = (
+            self.workload,
+            self.count_retained_events(0),
+            self.coefficients["user_list_bytes"],
         )
-        return self.layout.event_budget or min(derive_event_budget(thread_count, math.inf), user_budget)
+        user_budget = derive_user_budget(workload.user_count, last_day_count, self.read_event_count)
+        worker_budget = derive_event_budget(self.layout.worker_count * self.machine.core_count, math.inf)
+        user_bytes = (UNPRUNABLE_SHARE * self.file_memory - self.item_bytes) / self.shard_share
+        event_bytes = user_bytes - self.estimate("user_id_bytes") - costs["users"] * workload.user_count
+        return min(max(user_budget, workload.min_event_count), worker_budget, max(event_bytes / costs["events"], 1))
 
     def count_retained_events(self, event_budget: float) -> float:
         """The last day's events stay even beyond the budget."""
@@ -164,18 +188,11 @@ class Scenario:
         copy_count = min(max(self.layout.worker_count - COPY_COUNT, 0), _OPERAND_READS_PER_ROW)
         return self.estimate("shuffle_bytes") + copy_count * self.estimate("operand_bytes")
 
-    @property
-    def fingerprint_bytes(self) -> float:
-        """The appendixes of the histories, which `user_list_bytes` omits."""
-        return 4 * (self.event_count + self.workload.user_count) * self.has_fingerprints
-
     @cached_property
     def list_share(self) -> float:
         """The share of the item lists that pruning keeps."""
-        item_bytes = BYTES_PER_ATTRIBUTE * self.workload.attribute_count + REFERENCE_BYTES_PER_ITEM
-        budget = (1 - _LIVE_SHARE) * self.version_memory - self.shard_user_bytes - item_bytes * self.workload.item_count
-        budget = (self.layout.replicated_memory or budget) - self.estimate("item_id_bytes")
-        return min(max(budget - self.estimate("common_bytes"), 0) / self.estimate("item_list_bytes"), 1)
+        budget = min(self.file_memory - self.shard_user_bytes, self.layout.replicated_memory or math.inf)
+        return min(max(budget - self.item_bytes, 0) / self.estimate("item_list_bytes"), 1)
 
     @property
     def shard_share(self) -> float:
@@ -184,14 +201,16 @@ class Scenario:
 
     @property
     def shard_user_bytes(self) -> float:
-        user_bytes = self.estimate("user_list_bytes") + self.fingerprint_bytes + self.estimate("user_id_bytes")
-        return user_bytes * self.shard_share
+        return (self.estimate("user_list_bytes") + self.estimate("user_id_bytes")) * self.shard_share
 
     @cached_property
     def shard_bytes(self) -> float:
         """One server's files of one version."""
-        item_bytes = self.estimate("item_list_bytes") * self.list_share + self.estimate("item_id_bytes")
-        return self.shard_user_bytes + item_bytes + self.estimate("common_bytes")
+        return self.shard_user_bytes + self.item_bytes + self.estimate("item_list_bytes") * self.list_share
+
+    @property
+    def version_bytes(self) -> int:
+        return int(self.shard_bytes) + self.table_bytes
 
     @property
     def shard_event_rate(self) -> float:
@@ -214,13 +233,21 @@ class Scenario:
         return max(_DEFAULTS.serving.pool_window, self.stage_seconds)
 
     @property
+    def publication_seconds(self) -> float:
+        """Most files come from the build's last stages. In a swap, their copy follows their download."""
+        core_count, byte_rate = self.machine.core_count, self.machine.network_bytes_per_second / 2
+        if is_busy := self.workload.requests_per_second > BUSY_RESPONSE_RATE * self.layout.server_count:
+            byte_rate = min(byte_rate, BYTES_PER_CORE_SECOND * core_count)
+        thread_count = count_load_threads(core_count, self.layout.process_count, is_busy)
+        seconds_per_byte = 1 / byte_rate + _COPY_SECONDS_PER_BYTE / thread_count + _VALIDATION_SECONDS_PER_BYTE
+        return _SWITCH_SECONDS + seconds_per_byte * self.shard_bytes
+
+    @property
     def phase_seconds(self) -> Terms:
         seconds_per_event = self.coefficients["main_process_cores"]["applied_events"]
-        is_paced = self.workload.requests_per_second > BUSY_RESPONSE_RATE * self.layout.server_count
-        paced_seconds = is_paced * self.shard_bytes / (BYTES_PER_CORE_SECOND * self.machine.core_count)
         return {
             "the workers' stages": self.stage_seconds,
-            "the servers' download and loading": self.estimate("publication_seconds") + paced_seconds,
+            "the servers' download and loading": self.publication_seconds,
             "the servers' replay of the log": self.replayed_seconds * self.shard_event_rate * seconds_per_event,
         }
 
@@ -241,28 +268,37 @@ class Scenario:
 
     @property
     def live_event_bytes(self) -> float:
-        """What `serving.live_memory` must hold: a shard's events from a version's cut until it is replaced."""
-        seconds = max(self.replayed_seconds, self.build_seconds) + self.workload.refresh_seconds
-        return (
-            _get_live_terms(replace(self, live_seconds=seconds))["events"] * self.coefficients["live_bytes"]["events"]
+        """A shard's events from a version's cut until it is replaced."""
+        seconds = self.build_seconds + self.workload.refresh_seconds
+        return self.shard_event_rate * seconds * self.coefficients["live_bytes"]["events"]
+
+    @property
+    def live_event_limit(self) -> float:
+        """At half of it, a server requests a build. A version beyond the graph memory has none."""
+        if self.version_bytes > self.memory.graph_bytes:
+            return 0
+        live_memory = self.memory.get_version_limit(self.version_bytes) - self.version_bytes
+        return min(max(EVENT_SHARE * (live_memory - self.recent_activity_bytes), 0), self.memory.max_event_bytes)
+
+    @property
+    def recent_activity_bytes(self) -> float:
+        """The pool's entries, and the activities that a server keeps for its peers."""
+        window, complete_count = _DEFAULTS.serving.pool_window, COMPLETE_ACTIVITY_COUNT / self.layout.shard_count
+        entry_count = min(self.workload.events_per_second * window, _MAX_POOL_ENTRIES_PER_CLUSTER * self.cluster_count)
+        activity_count = max(
+            min(self.shard_event_rate * window, complete_count), self.shard_event_rate * PROTECTED_SECONDS
         )
+        return _POOL_ENTRY_BYTES * entry_count + ROW_SIZE * activity_count
 
     @property
     def server_memory_bytes(self) -> float:
-        """At the end of a standby, when a server holds two versions and their live states."""
-        served_spans = (
-            min(_DEFAULTS.serving.standby_duration, self.workload.refresh_seconds),
-            self.workload.refresh_seconds,
+        """Just before a switch. Unless it swaps, a server then holds the next version too."""
+        resident_bytes = self.version_bytes + self.recent_activity_bytes
+        next_bytes = resident_bytes + self.live_event_bytes * self.build_seconds / (
+            self.build_seconds + self.workload.refresh_seconds
         )
-        live_spans = [self.replayed_seconds + seconds for seconds in served_spans]
-        live_bytes = sum(replace(self, live_seconds=seconds).estimate("live_bytes") for seconds in live_spans)
-        pool_entry_count = self.workload.events_per_second * _DEFAULTS.serving.pool_window
-        live_bytes += 2 * _POOL_ENTRY_BYTES * min(pool_entry_count, _MAX_POOL_ENTRIES_PER_CLUSTER * self.cluster_count)
-        live_bytes += 2 * get_size(ItemCounter) * min(self.workload.item_count, MAX_COUNTER_COUNT)
-        live_bytes += 2 * BYTES_PER_ATTRIBUTE * self.workload.attribute_count * self.workload.item_count
-        live_bytes += 2 * REFERENCE_BYTES_PER_ITEM * self.workload.item_count
-        live_bytes += 2 * get_size(UserActivity) * self.workload.user_count * self.shard_share
-        return 2 * self.shard_bytes + live_bytes + _PROCESS_BYTES * (1 + self.layout.process_count)
+        is_swapped = 2 * self.version_bytes > self.memory.graph_bytes + 1
+        return self.memory.process_bytes + resident_bytes + self.live_event_bytes + (0 if is_swapped else next_bytes)
 
     @property
     def running_event_count(self) -> float:
@@ -304,12 +340,14 @@ def _get_merge_terms(scenario: Scenario) -> Terms:
     return {"read_events": scenario.read_event_count, "stored_events": scenario.stored_event_count}
 
 
+def _get_written_terms(scenario: Scenario) -> Terms:
+    """The fewer events a partition has per item, the more often an item's ID and totals are written."""
+    items_per_event = scenario.workload.item_count * scenario.partition_count / scenario.event_count
+    return _get_graph_terms(scenario) | {"repeated_items": scenario.event_count * math.log1p(items_per_event)}
+
+
 def _get_live_terms(scenario: Scenario) -> Terms:
-    """Pages of the hash tables are touched at random, so few events make a whole table resident."""
-    event_count = scenario.shard_event_rate * scenario.live_seconds
-    user_count = min(scenario.workload.user_count / scenario.layout.shard_count, event_count)
-    scale = (get_size(UInt32) + get_size(LiveEvent)) / _RECORDED_LIVE_EVENT_SIZE if scenario.has_fingerprints else 1
-    return {"events": scale * event_count, "table_users": min(user_count, _MAX_LIVE_TABLE_USERS)}
+    return {"tables": scenario.table_bytes, "events": scenario.shard_event_rate * scenario.live_seconds}
 
 
 def _get_request_terms(scenario: Scenario) -> Terms:
@@ -362,12 +400,6 @@ def _get_parallel_terms(scenario: Scenario) -> Terms:
     return {"busy_seconds": busy_seconds, "wave_seconds": busy_seconds * thread_count / partition_count}
 
 
-def _get_publication_terms(scenario: Scenario) -> Terms:
-    """Servers download the lists during the build, and the IDs after it. Then they copy and validate all files."""
-    download_seconds = scenario.estimate("item_id_bytes") / scenario.machine.network_bytes_per_second
-    return {"switches": 1, "shard_bytes": scenario.shard_bytes, "download_seconds": download_seconds}
-
-
 def _get_fetched_operand_terms(scenario: Scenario) -> Terms:
     """A broadcast I-I operand is mapped from disk. Otherwise each task holds up to two blocks of its rows."""
     layout = scenario.layout
@@ -391,7 +423,7 @@ QUANTITIES: dict[str, Callable[[Scenario], Terms]] = {
     },
     "export_bytes": _get_graph_terms,
     "aggregate_bytes": lambda scenario: {"stored_events": scenario.stored_event_count},
-    "written_bytes": _get_graph_terms,  # One copy of all files of a build, other than the aggregates.
+    "written_bytes": _get_written_terms,  # One copy of all files of a build, other than the aggregates.
     "engine_seconds": lambda scenario: {
         "requests": 1,
         "root_of_history": math.sqrt(min(scenario.event_count / scenario.workload.user_count, HISTORY_LIMIT)),
@@ -407,7 +439,6 @@ QUANTITIES: dict[str, Callable[[Scenario], Terms]] = {
     "build_cpu_seconds": _get_build_cpu_terms,
     "parallel_seconds": _get_parallel_terms,
     "training_seconds": lambda scenario: {"root_of_clusters": math.sqrt(scenario.cluster_count)},
-    "publication_seconds": _get_publication_terms,
     "base_worker_bytes": lambda scenario: {"processes": 1, "running_events": scenario.running_event_count},
     "fetched_operand_bytes": _get_fetched_operand_terms,
 }

@@ -1,7 +1,7 @@
 """Chooses the machines and disks for a workload, from the estimates of the capacity model."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -11,15 +11,16 @@ from coengage.cli.capacity.model import LOG_BYTES_PER_EVENT, SECONDS_PER_DAY, La
 from coengage.config.events import LogConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.slots import SLOT_COUNT
-from coengage.live.state import DEFAULT_LIVE_BYTES
 
 WORKER_COUNTS = *range(2, 41), *range(44, 81, 4), 96, 128, 192, 256, 384, 512, 1024
 _SERVING_FILES = "user_list", "user_id", "item_list", "item_id", "common"
 _SHARD_COUNTS = sorted({math.ceil(SLOT_COUNT / slot_count) for slot_count in range(1, SLOT_COUNT + 1)})
 _MAX_UTILIZATION = 0.5  # Of a server's cores and network.
-_MAX_MEMORY_UTILIZATION = 0.8
+_MAX_MEMORY_UTILIZATION = 0.8  # Of a worker.
+MIN_LIST_SHARE = 0.2  # Recall is measured down to this share of the item lists' entries.
+_LARGER_CLUSTERS = (1, 2), (1.5, 1), (2, 1)  # Factors of a server's memory, and of the shard count.
 _MAX_REQUESTS_PER_PROCESS = 6000  # Per second. With 16 shards, this takes about half a core.
-_REQUEST_NETWORK_BYTES = 19_000  # The response, and shard reads in both directions.
+_REQUEST_NETWORK_BYTES = 19_000  # The response, and a forwarded request's messages in both directions.
 _LOG_SPACE_FACTOR = 1.25  # For merging.
 _WORKER_SPACE_FACTOR = 1.3  # For intermediate files, and the free space below which export files are deleted.
 _MIN_DISK_NODE_COUNT = 2e6  # Disks are sized for at least this many, because small graphs have longer lists.
@@ -37,22 +38,35 @@ class RolePlan:
 
 
 @dataclass(frozen=True)
+class LargerCluster:
+    """The share of the item lists' entries that the same graph keeps with other servers."""
+
+    memory_bytes: int
+    shard_count: int
+    server_count: int
+    replicated_list_share: float
+
+
+@dataclass(frozen=True)
 class CapacityPlan:
     roles: dict[str, RolePlan]
     shard_count: int
     process_count: int  # Request processes per server.
     task_memory: int
-    live_memory: int
+    resident_version_count: int
+    live_memory: int  # What a version's live events need.
+    live_memory_limit: int  # At half of it, servers request a build.
     refresh_seconds: float
     history_event_count: int
     event_budget: int
     retained_share: float  # Of the history's events.
     replicated_list_share: float
-    server_memory_bytes: int  # Per server, with two versions.
+    server_memory_bytes: int  # Per server, at its peak.
     worker_memory_bytes: int  # Per worker, without the page cache.
     serving_cores: float  # Busy cores of all server and storage processes.
     build_seconds: int
     build_cpu_seconds: int
+    larger_clusters: list[LargerCluster]  # Empty if nothing is pruned.
 
 
 def _set_layout(scenario: Scenario, **values: Any) -> Scenario:
@@ -88,11 +102,22 @@ def _plan_storage(scenario: Scenario) -> RolePlan:
     return RolePlan(scenario.layout.storage_count, round(disk_bytes), round(write_rate * SECONDS_PER_DAY))
 
 
+def _list_larger_clusters(scenario: Scenario) -> Iterator[LargerCluster]:
+    layout, machine = scenario.layout, scenario.machine
+    for memory_factor, shard_factor in _LARGER_CLUSTERS if scenario.list_share < 1 else ():
+        counts = {name: shard_factor * getattr(layout, name) for name in ("shard_count", "server_count")}
+        if counts["shard_count"] <= SLOT_COUNT:
+            memory_bytes = round(memory_factor * machine.memory_bytes)
+            larger = replace(scenario, machine=replace(machine, memory_bytes=memory_bytes))
+            list_share = _set_layout(larger, event_budget=scenario.event_budget, **counts).list_share
+            yield LargerCluster(memory_bytes, replicated_list_share=list_share, **counts)
+
+
 def _describe_scenario(scenario: Scenario) -> CapacityPlan:
     layout, workload = scenario.layout, scenario.workload
     item_count = max(workload.item_count, _MIN_DISK_NODE_COUNT - workload.user_count)
     graph = replace(scenario, workload=replace(workload, item_count=item_count))
-    serving_bytes = sum(graph.estimate(f"{name}_bytes") for name in _SERVING_FILES) + graph.fingerprint_bytes
+    serving_bytes = sum(graph.estimate(f"{name}_bytes") for name in _SERVING_FILES)
     aggregate_bytes = COPY_COUNT * graph.estimate("aggregate_bytes")
     # Two kept versions and a running build. Workers hold two copies of each file, but one of a version's export files.
     worker_bytes = _WORKER_SPACE_FACTOR * (6 * serving_bytes + 4 * graph.estimate("export_bytes") + 2 * aggregate_bytes)
@@ -112,7 +137,9 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         layout.shard_count,
         layout.process_count,
         layout.task_memory,
-        max(round(scenario.live_event_bytes / _MAX_MEMORY_UTILIZATION), DEFAULT_LIVE_BYTES),
+        scenario.resident_version_count,
+        round(scenario.live_event_bytes),
+        round(scenario.live_event_limit),
         workload.refresh_seconds,
         round(workload.history_event_count),
         round(scenario.event_budget),
@@ -123,21 +150,34 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         round(scenario.serving_cores, 2),
         round(scenario.build_seconds),
         round(scenario.estimate("build_cpu_seconds")),
+        list(_list_larger_clusters(scenario)),
     )
 
 
-def _get_required_memory(scenario: Scenario) -> float:
-    """The margin applies only to what a server must hold, because replication fills the memory that is left."""
-    sharded_bytes = _set_layout(scenario, replicated_memory=1).server_memory_bytes
-    return max(sharded_bytes / _MAX_MEMORY_UTILIZATION, scenario.server_memory_bytes)
+def _fits_files(scenario: Scenario) -> bool:
+    return scenario.shard_user_bytes + scenario.item_bytes <= scenario.file_memory
 
 
 def _select_smallest(
-    layouts: list[Scenario], memory_limit: float, min_event_count: float, max_seconds: float, max_write_bytes: float
+    layouts: list[Scenario],
+    min_list_share: float | None,
+    min_event_count: float,
+    max_seconds: float,
+    max_write_bytes: float,
 ) -> Scenario:
-    """Return the layout with the fewest machines that meets the limits, or name the limit that none meets."""
+    """Return the layout with the fewest machines that meets the limits, or name the limit that none meets.
+
+    Without `min_list_share`, the servers' memory is no limit.
+    """
+
+    def has_memory(scenario: Scenario) -> bool:
+        if min_list_share is None:
+            return True
+        has_live_memory = scenario.live_event_limit > 2 * scenario.live_event_bytes
+        return scenario.list_share >= min_list_share and has_live_memory and _fits_files(scenario)
+
     for scenario in sorted(layouts, key=lambda scenario: scenario.layout.server_count + scenario.layout.worker_count):
-        fits = scenario.event_count >= min_event_count and _get_required_memory(scenario) <= memory_limit
+        fits = scenario.event_count >= min_event_count and has_memory(scenario)
         if fits and scenario.build_seconds <= max_seconds and scenario.worker_daily_write_bytes <= max_write_bytes:
             return scenario
     if not (budgeted := [scenario for scenario in layouts if scenario.event_count >= min_event_count]):
@@ -147,11 +187,13 @@ def _select_smallest(
             f"{best.layout.worker_count} workers carry {best.event_count / best.workload.user_count:,.1f} events "
             "per user. Lower --events-per-user"
         )
-    if not (fitting := [scenario for scenario in budgeted if _get_required_memory(scenario) <= memory_limit]):
-        best = min(budgeted, key=_get_required_memory)
+    if not (fitting := list(filter(has_memory, budgeted))):
+        best = max(budgeted, key=lambda scenario: (scenario.list_share, scenario.layout.shard_count))
         raise InvalidInputError(
             f"the graph does not fit: the bottleneck is the servers' memory. At best, with {best.layout.shard_count} "
-            f"shards, each needs {_get_required_memory(best) / 2**30:,.1f} GiB"
+            f"shards, each keeps {best.list_share:.1%} of the item lists, and has "
+            f"{best.live_event_limit / 2**30:,.1f} GiB for {best.live_event_bytes / 2**30:,.1f} of live events. "
+            "Raise --memory-gib or lower --list-share"
         )
     if timely := [scenario for scenario in fitting if scenario.build_seconds <= max_seconds]:
         best = min(timely, key=lambda scenario: scenario.worker_daily_write_bytes)
@@ -174,6 +216,7 @@ def plan_capacity(
     min_replicas: int,
     max_build_seconds: float,
     events_per_user: float = EVENTS_PER_USER,
+    min_list_share: float = MIN_LIST_SHARE,
     max_write_bytes: float = math.inf,
     refresh_intervals: Sequence[float] = (),
     **fixed: Any,
@@ -208,7 +251,7 @@ def plan_capacity(
     is_budget_free = fixed.keys().isdisjoint(["event_budget", "shard_count", "worker_count"])
     scenario = _select_smallest(
         [_set_workers(candidate, count, fixed) for candidate in sized for count in worker_counts],
-        math.inf if "shard_count" in fixed else machine.memory_bytes,
+        None if "shard_count" in fixed else min_list_share,
         workload.min_event_count if is_budget_free else 0,
         math.inf if "worker_count" in fixed else max_build_seconds,
         math.inf if "worker_count" in fixed else max_write_bytes,

@@ -9,8 +9,8 @@ from coengage.core.manifest import Manifest, VersionMemory
 from coengage.etcd.membership import Members, NodeInfo
 from coengage.publication.records import BuildInputs, GraphSummary
 
-_MIN_REPLICAS_FOR_SWAP = 4  # Two then serve while the others swap.
-_UNPRUNABLE_SHARE = 0.75  # Of the files' memory. The rest is for item lists, and for the growth until the next build.
+MIN_REPLICAS_FOR_SWAP = 4  # Two then serve while the others swap.
+UNPRUNABLE_SHARE = 0.75  # Of the files' memory. The rest is for item lists, and for the growth until the next build.
 _MAX_UNPRUNABLE_SHARE = 0.9  # Beyond it, a build is repeated.
 _MIN_OBSERVED_SHARE = 0.5  # Of the unprunable files' memory. Smaller graphs don't predict the size of larger ones.
 _MIN_BUDGET_RATIO = 0.25  # For a graph whose tables alone exceed the memory.
@@ -23,7 +23,7 @@ def _list_servers(members: Members) -> list[NodeInfo]:
 
 def choose_swap_shard_count(members: Members, shard_count: int, previous_count: int) -> int:
     """Return `BuildStatus.swap_shard_count`. Only another shard count ends the swaps."""
-    has_replicas = len(_list_servers(members)) >= _MIN_REPLICAS_FOR_SWAP * shard_count
+    has_replicas = len(_list_servers(members)) >= MIN_REPLICAS_FOR_SWAP * shard_count
     return shard_count if has_replicas or previous_count == shard_count else 0
 
 
@@ -34,7 +34,7 @@ def compute_version_memory(members: Members, resident_version_count: int) -> int
 
 def _scale_event_count(event_count: int, memory: VersionMemory, version_memory: int) -> int:
     """Return how many events fit in `version_memory`, if a graph of `event_count` events takes `memory`."""
-    ratio = _UNPRUNABLE_SHARE * (version_memory - memory.table_bytes) / max(memory.unprunable_bytes, 1)
+    ratio = UNPRUNABLE_SHARE * (version_memory - memory.table_bytes) / max(memory.unprunable_bytes, 1)
     return max(int(event_count * max(ratio, _MIN_BUDGET_RATIO)), 1)
 
 

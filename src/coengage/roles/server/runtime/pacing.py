@@ -16,6 +16,10 @@ _SAMPLE_INTERVAL = 0.25
 _BURST_SECONDS = 0.01
 
 
+def count_load_threads(core_count: int, process_count: int, is_busy: bool) -> int:
+    return min(max(core_count // 4, 1), process_count) if is_busy else min(core_count, _MAX_THREAD_COUNT)
+
+
 class Pacer:
     def __init__(
         self, count_responses: Callable[[], int], process_count: int, read_time: Callable[[], float] = time.monotonic
@@ -38,9 +42,7 @@ class Pacer:
         return self._is_busy
 
     def choose_thread_count(self) -> int:
-        if self.is_busy():
-            return min(max(self._core_count // 4, 1), self._process_count)
-        return min(self._core_count, _MAX_THREAD_COUNT)
+        return count_load_threads(self._core_count, self._process_count, self.is_busy())
 
     async def wait_for_bytes(self, byte_count: int) -> None:
         if self.is_busy():
