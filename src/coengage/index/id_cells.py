@@ -54,17 +54,21 @@ _IS_ESCAPED = np.array([needs_escape.py_func(byte) for byte in range(256)])  # t
 # The choice of a format: how many IDs it is based on, the shares of them that a candidate may ignore, and the bytes
 # that the second cache miss of an overflow counts as.
 _SAMPLE_LENGTH, _OUTLIER_SHARES, _OVERFLOW_PENALTY = 4096, (0, 0.004, 0.02, 0.1), 256
+# `selectors` has each position's index among the symbols that are loaded from `load_offset` of the cell.
+_CHUNK = np.dtype(
+    [(name, np.uint8, BYTE_COUNT) for name in ("alphabet", "selectors", "template")]
+    + [("load_offset", np.uint8), ("has_alphabet", np.uint8)]
+)
+_ALPHABET, _SELECTORS, _TEMPLATE, _LOAD_OFFSET, _HAS_ALPHABET = (field[1] for field in (_CHUNK.fields or {}).values())
+_CHUNK_SIZE = _CHUNK.itemsize
 
 
 class CellFormat(Struct):
     cell_size: int
     read_size: int  # The bytes that decoding a cell loads.
-    alphabet: Bytes  # BYTE_COUNT bytes, or none.
-    load_offsets: Array[int]  # By chunk, within the cell.
-    # By position, in whole chunks.
-    selectors: Bytes  # Which of its chunk's loaded symbols it has.
-    template: Bytes
+    chunks: Bytes  # A _CHUNK record for each. One pointer leads to all that decoding reads.
     # For encoding.
+    template: Bytes
     bit_offsets: Array[int]  # By position.
     symbols: Array[int]  # By byte, or _NO_SYMBOL.
     min_length: int
@@ -85,15 +89,15 @@ def _create_format(template: bytes, alphabet: bytes) -> CellFormat:
     bit_offsets = 8 * chunk_offsets[:-1, None] + symbol_bits * (has_symbol.cumsum(axis=1) - 1)
     load_offsets = np.minimum(chunk_offsets[:-1], max(cell_size - load_size, 0))  # They avoid the next cache line.
     symbols = np.array([alphabet.find(byte) for byte in range(256)]) if alphabet else np.arange(256)
+    chunks = np.zeros(len(has_symbol), _CHUNK)
+    chunks["alphabet"][:, : len(alphabet)], chunks["has_alphabet"] = list(alphabet), bool(alphabet)
+    chunks["selectors"] = np.where(has_symbol, (bit_offsets - 8 * load_offsets[:, None]) // symbol_bits, ZERO_SELECTOR)
+    chunks["template"], chunks["load_offset"] = padded.reshape(-1, BYTE_COUNT), load_offsets
     return CellFormat(
         cell_size=cell_size,
         read_size=max(cell_size, load_size),
-        alphabet=Array(UInt8, alphabet and alphabet.ljust(BYTE_COUNT, b"\0")),
-        load_offsets=Array.convert(int, load_offsets),
-        selectors=Array.convert(
-            UInt8, np.where(has_symbol, (bit_offsets - 8 * load_offsets[:, None]) // symbol_bits, ZERO_SELECTOR)
-        ),
-        template=Array(UInt8, padded),
+        chunks=Array(UInt8, chunks.tobytes()),
+        template=Array(UInt8, template),
         bit_offsets=Array.convert(int, bit_offsets.ravel()[: len(template)]),
         symbols=Array.convert(int, np.where(_IS_ESCAPED, _NO_SYMBOL, symbols)),
         min_length=len(template.rstrip(b"\0") if symbols[0] == 0 else template),
@@ -111,23 +115,24 @@ def get_overflow_id(cell: Bytes) -> Bytes:
 
 
 @compile_inline
-def _decode_chunk(cell_format: CellFormat, cell: Bytes, chunk: int) -> Any:
-    if len(cell_format.alphabet) != 0:
-        symbols = select_bytes(load_bytes(cell_format.alphabet, 0), load_nibbles(cell, cell_format.load_offsets[chunk]))
+def _decode_chunk(chunks: Bytes, start: int, cell: Bytes) -> Any:
+    load_offset = chunks[start + _LOAD_OFFSET]
+    if chunks[start + _HAS_ALPHABET]:
+        symbols = select_bytes(load_bytes(chunks, start + _ALPHABET), load_nibbles(cell, load_offset))
     else:
-        symbols = load_bytes(cell, cell_format.load_offsets[chunk])
-    symbols = select_bytes(symbols, load_bytes(cell_format.selectors, BYTE_COUNT * chunk))
-    return merge_bytes(symbols, load_bytes(cell_format.template, BYTE_COUNT * chunk))
+        symbols = load_bytes(cell, load_offset)
+    symbols = select_bytes(symbols, load_bytes(chunks, start + _SELECTORS))
+    return merge_bytes(symbols, load_bytes(chunks, start + _TEMPLATE))
 
 
 @compile_inline
-def decode_cell(target: Bytes, cell_format: CellFormat, cell: Bytes) -> int:
+def decode_cell(target: Bytes, chunks: Bytes, cell: Bytes) -> int:
     """Write the ID of a cell that is no overflow, in whole chunks, and return its length."""
-    length = 0
-    for chunk in range(len(cell_format.load_offsets)):
-        text = _decode_chunk(cell_format, cell, chunk)
-        store_bytes(target, BYTE_COUNT * chunk, text)
-        length += count_lanes(find_nonzero_bytes(text))
+    length = start = 0
+    while start < len(chunks):
+        text = _decode_chunk(chunks, start, cell)
+        store_bytes(target, length, text)
+        length, start = length + count_lanes(find_nonzero_bytes(text)), start + _CHUNK_SIZE
     return length
 
 
@@ -136,7 +141,7 @@ def copy_cell_id(target: Bytes, cell_format: CellFormat, cell: Bytes) -> int:
     """Write the cell's encoded ID, and return its size. `target` must have room for the longest."""
     if is_overflow(cell):
         return copy_id(target, get_overflow_id(cell))
-    as_uint16(target)[0] = length = decode_cell(target[ID_HEADER_SIZE:], cell_format, cell)
+    as_uint16(target)[0] = length = decode_cell(target[ID_HEADER_SIZE:], cell_format.chunks, cell)
     return ID_HEADER_SIZE + length
 
 
@@ -144,14 +149,14 @@ def copy_cell_id(target: Bytes, cell_format: CellFormat, cell: Bytes) -> int:
 def has_id(cell_format: CellFormat, cell: Bytes, encoded_id: Bytes) -> bool:
     if is_overflow(cell):
         return are_ids_equal(encoded_id, get_overflow_id(cell))
-    remaining = get_encoded_size(encoded_id) - ID_HEADER_SIZE
-    for chunk in range(len(cell_format.load_offsets)):
-        text, mask = _decode_chunk(cell_format, cell, chunk), (1 << min(remaining, BYTE_COUNT)) - 1
-        expected = load_bytes(encoded_id, ID_HEADER_SIZE + BYTE_COUNT * chunk) if remaining else text
-        if (find_different_bytes(text, expected) & mask) | (find_nonzero_bytes(text) ^ mask) != 0:
+    position, end, start = ID_HEADER_SIZE, get_encoded_size(encoded_id), 0
+    while start < len(cell_format.chunks):
+        text, length = _decode_chunk(cell_format.chunks, start, cell), min(end - position, BYTE_COUNT)
+        mask = (1 << length) - 1
+        if (find_different_bytes(text, load_bytes(encoded_id, position)) & mask) | (find_nonzero_bytes(text) ^ mask):
             return False
-        remaining = max(remaining - BYTE_COUNT, 0)
-    return remaining == 0
+        position, start = position + length, start + _CHUNK_SIZE
+    return position == end
 
 
 @compile_inline

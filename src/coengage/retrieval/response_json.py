@@ -13,7 +13,7 @@ from coengage.index.encoded_ids import (
     measure_ids,
     needs_escape,
 )
-from coengage.index.id_cells import CellFormat, decode_cell, get_overflow_id, is_overflow
+from coengage.index.id_cells import decode_cell, get_overflow_id, is_overflow
 from coengage.index.tables import find_part, get_cell
 from coengage.jit.arrays import as_int64, as_uint16, as_uint32, copy_elements, get_array_address, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, is_likely
@@ -41,9 +41,8 @@ _MAX_LENGTH_DIGITS = 10
 
 
 class ResultId(Struct):
-    data: Bytes  # A cell, or an encoded ID if `read_size` is 0.
-    read_size: int
-    cell_format: CellFormat
+    data: Bytes  # A cell, or an encoded ID if `chunks` is empty.
+    chunks: Bytes  # Of its CellFormat.
 
 
 class ResponseWriter(Struct):
@@ -100,12 +99,12 @@ def _write_encoded_id(target: Bytes, encoded_id: Bytes) -> Bytes:
 def _write_ids(target: Bytes, ids: Array[ResultId]) -> Bytes:
     for row in range(len(ids)):
         result, start = ids[row], target
-        if not is_likely(result.read_size != 0):
+        if not is_likely(len(result.chunks) != 0):
             target = _write_encoded_id(start, result.data)
         elif is_overflow(result.data):
             target = _write_encoded_id(start, get_overflow_id(result.data))
         else:
-            target = target[ID_HEADER_SIZE + decode_cell(start[ID_HEADER_SIZE:], result.cell_format, result.data) :]
+            target = target[ID_HEADER_SIZE + decode_cell(start[ID_HEADER_SIZE:], result.chunks, result.data) :]
         as_uint16(start)[0], target[0] = _ITEM_START, _QUOTE  # The comma and the opening quote replace the header.
         target = target[1:]
     return target
@@ -184,18 +183,19 @@ def _find_new_id(context: Context, batch: Batch, key: int) -> Bytes:
 @compile_helper
 def _locate_ids(context: Context, batch: Batch, request: RequestState, ids: Array[ResultId]) -> None:
     table, keys, count = context.graph.item_ids, request.result_keys, request.result_count
+    read_size = 0
     for row in range(count):
         result = ids[row]
         if not is_likely(keys[row] < table.row_count):
-            result.data, result.read_size = _find_new_id(context, batch, keys[row]), 0
+            result.data, result.chunks = _find_new_id(context, batch, keys[row]), result.chunks[:0]
             continue
         part = find_part(table, keys[row])
-        result.data, result.cell_format = get_cell(part, keys[row]), part.cell_format
-        result.read_size = part.cell_format.read_size
+        result.data, result.chunks = get_cell(part, keys[row]), part.cell_format.chunks
+        read_size = part.cell_format.read_size
     for row in range(count):
         prefetch_element(ids[row].data, 0)
     for row in range(count):  # A cell can cross a cache line.
-        prefetch_element(ids[row].data, ids[row].read_size - 1)
+        prefetch_element(ids[row].data, read_size - 1)
 
 
 @compile_entry
