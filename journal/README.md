@@ -62,6 +62,7 @@ and link its successor from its first paragraph.
 - [Attribute columns from the build](decisions/memory/attribute-columns.md)
 - [The capacity model](decisions/memory/capacity-model.md)
 - [Pruned item lists on every server](decisions/memory/pruned-lists.md)
+- [Converting the serving files of earlier releases](decisions/memory/converted-files.md)
 - [IDs in binary cells](decisions/memory/id-cells.md)
 - [Declared memory](decisions/memory/declared-memory.md)
 - [Serving files and rounds](decisions/memory/serving-files.md)

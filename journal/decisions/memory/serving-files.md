@@ -1,5 +1,7 @@
 # Serving files and rounds
 
+Format 7 replaces the histories and IDs below with [short rows](short-history-rows.md) and [binary cells](id-cells.md).
+
 ## Problem
 
 Memory sets the machine count, and messages between shards set the CPU cost of sharding. The format decides both.
