@@ -149,13 +149,13 @@ def test_lookup_names_its_user(client, built_page):
 
 
 def test_lookup_says_that_hidden_items_count(client, built_page):
-    client.send_events([{"user_id": "one-item-user", "item_id": "sku-1-1"}])
+    client.send_events([{"user_id": "user-with-one-item", "item_id": "sku-1-1"}])
     client.hide_items(["sku-1-1"])
-    wait_until(lambda: client.explain("one-item-user")["hidden_seed_count"] == 1, "the hide")
+    wait_until(lambda: client.explain("user-with-one-item")["hidden_seed_count"] == 1, "the hide")
     summary = built_page.get_by_role("status")
 
     def has_text():
-        look_up_user(built_page, "one-item-user")
+        look_up_user(built_page, "user-with-one-item")
         expect(summary).to_contain_text("candidates")
         return "Based on hidden items" in summary.text_content()
 
