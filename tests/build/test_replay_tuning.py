@@ -14,7 +14,9 @@ from coengage.config import parse_config
 from coengage.config.ranking import RankingConfig
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
+from coengage.events.attributes import ATTRIBUTE_SCHEMA
 from coengage.events.tables import read_event_table
+from tests.support.attribute_columns import add_attribute_columns
 from tests.support.graph_reference import aggregate_table, create_events
 
 END_TIME = 1_700_000_000
@@ -101,7 +103,8 @@ def test_large_log_is_tuned_on_the_served_version_with_all_users_events(tmp_path
     assert build_version(32_000, first).tuning == first.tuning
     assert build_version(EVENT_COUNT, first, entry_budget=512).tuning.data == "sample"
 
-    second = build_version(EVENT_COUNT, first)
+    attributes = pa.table([["item without events"], ["section"], [["sports"]]], schema=ATTRIBUTE_SCHEMA)
+    second = build_version(EVENT_COUNT, add_attribute_columns(first, tmp_path, [attributes]))
     assert (second.tuning.data, second.ranking.fusion.sample_share) == ("version", 1)
     assert second.ranking.trending_weight > 3 and not second.ranking.fusion.protects_new_items
     assert build_version(EVENT_COUNT, second).ranking == second.ranking

@@ -72,8 +72,10 @@ def _write_window(store: Store, inputs: tuple[GraphEvents, int, int], task: int)
 
 
 def _open_as_one_shard(store: Store, version: Manifest) -> tuple[Manifest, Path]:
-    directory, files = store.download_files(version.serving_files), []
-    for file in version.serving_files:
+    """Omit the attribute files: a replay has no filters, and expects each new item to have an event in its log."""
+    graph_files = [file for file in version.serving_files if "/attribute-" not in file.name]
+    directory, files = store.download_files(graph_files), []
+    for file in graph_files:
         if version.shard_count > 1 and "user_boundaries" in (arrays := store.read_arrays(file)):
             boundaries = {"user_boundaries": arrays["user_boundaries"][[0, -1]]}
             files.append(store.write_arrays("tuning-common", {**arrays, **boundaries}))
