@@ -309,3 +309,12 @@ def test_network_that_distrusts_trends_cannot_hide_one(deploy, protects_new_item
     deployment.send_events([(f"visitor-{number}", "sudden") for number in range(100)])
     assert deployment.get_items("reader", sources=U2I2I | FALLBACK)[0] == "sudden"
     assert "sudden" in deployment.get_items("reader")[:max_rank]
+
+
+@pytest.mark.parametrize("field", ["exclude_filter", "scenario_exclude_filter"])
+def test_explanation_names_the_seed_behind_an_item_of_the_hop(deploy, field):
+    graph = create_catalog_graph()
+    graph.item_lists |= {"seed": {"other-seed": 1}}
+    graph.pruned_shares["seed"] = 0.5
+    explanation = deploy(graph).engine.explain(Request(b"reader", **{field: [b"color:red"]}), NOW_MS)
+    assert explanation["reasons"][explanation["items"].index("item-499")] == ["seed"]

@@ -51,7 +51,8 @@ def explain(engine: Engine, request: Request) -> dict[str, Any]:
     is_visible = ~shard.find_blocked(np.array(all_seeds, np.uint32))
     seeds, seed_weights = np.array(all_seeds, np.uint32)[is_visible], np.array(all_weights)[is_visible]
     seed_ids = shard.read_ids(ITEM_IDS, seeds)
-    has_hop, seed_lists = request.seed_items or request.filter or request.exclude_filter, []
+    included_terms, excluded_terms, _ = request.list_terms()
+    has_hop, seed_lists = request.seed_items or included_terms or excluded_terms, []
     for seed, seed_list in zip(seeds.tolist(), shard.read_lists(ITEM_LISTS, seeds), strict=True):
         seed_lists.append(extend_list(shard, seed, seed_list) if has_hop else seed_list[:2])
     responses = engine.collect_responses([_group_request(engine, request)], {}, Envelope(0))
