@@ -106,9 +106,6 @@ class LiveFeed:
         is_late = any(stream.applied_offset < offset and not stream.is_unreachable for stream in self._streams)
         return is_late or self._writer.has_deferred_removals()
 
-    def has_incomplete_stream(self) -> bool:
-        return any(stream.is_incomplete for stream in self._streams)
-
     def has_dropped_rows(self) -> bool:
         return self._loaded.local_shard.live.status.has_dropped_events
 
