@@ -4,6 +4,7 @@ Every request has its own values. The clock advances between the steps, so the c
 server. With --cold, no request finds a cached list.
 """
 
+import itertools
 import json
 import random
 import time
@@ -111,22 +112,31 @@ def load_engine(manifest, directory, live_tables):
     return engine, np.array([seconds, sum(file.size for file in manifest.serving_files), live_size])
 
 
-def measure_styles(engine, population, styles, step_count, request_count, is_cold):
-    """Return each style's median CPU-µs per request in the second half of the steps."""
-    samples = {style: [] for style in styles}
-    events = population.generate_live_events(100_000, END_TIME_MS, STEP_MS, 0)
+def measure_requests(engine, users, style, is_cold):
+    """Return the mean CPU-µs per request."""
+    requests, buffers = [Request(b"%d" % user, **parse_options(STYLES[style](), {})) for user in users], []
+    seconds = 0
+    for records in np.split(pack_requests(requests, buffers), len(users) if is_cold else 1):
+        engine.engines[0]._context.value_lists.generation += is_cold
+        seconds += serve_requests(engine, records, np.zeros(len(records)), 8)
+    return 1e6 * seconds / len(users)
+
+
+def print_costs(engine, population, styles, step_count, request_count, is_cold):
+    """Each step has plain requests and then those of one style. Print the medians of the later half of the steps."""
+    events, seeds = population.generate_live_events(100_000, END_TIME_MS, STEP_MS, 0), itertools.count()
     engine.apply_events(convert_to_logged(events, 1, END_TIME_MS), END_TIME_MS)
-    for step in range(step_count):
-        engine.set_clock(END_TIME_MS + step * STEP_MS)
-        for seed, style in enumerate(styles, step * len(styles)):
-            users, buffers = sample_users(population.user_count, request_count, seed), []
-            requests = [Request(b"%d" % user, **parse_options(STYLES[style](), {})) for user in users]
-            seconds = 0
-            for records in np.split(pack_requests(requests, buffers), len(users) if is_cold else 1):
-                engine.engines[0]._context.value_lists.generation += is_cold
-                seconds += serve_requests(engine, records, np.zeros(len(records)), 8)
-            samples[style].append(1e6 * seconds / len(users))
-    return {style: np.median(values[step_count // 2 :]) for style, values in samples.items()}
+    for number, style in enumerate(styles):
+        samples = []
+        for step in range(number * step_count, (number + 1) * step_count):
+            engine.set_clock(END_TIME_MS + step * STEP_MS)
+            plain, cost = (
+                measure_requests(engine, sample_users(population.user_count, request_count, next(seeds)), name, is_cold)
+                for name in ("plain", style)
+            )
+            samples.append((plain, cost, cost / plain))
+        plain, cost, ratio = np.median(samples[step_count // 2 :], axis=0)
+        print(f"{style:32}{cost:8.1f} µs {ratio:6.1f} times {plain:.1f} µs", flush=True)
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
@@ -155,10 +165,7 @@ def main(directory, nodes, item_count, names, styles, columns, cold, steps, requ
     figures = {"build_seconds": build_seconds, "load_seconds": seconds}
     figures |= {"file_bytes_per_item": file_bytes / item_count, "live_bytes_per_item": live_bytes / item_count}
     print(json.dumps({name: round(value, 2) for name, value in figures.items()}), flush=True)
-    if steps:
-        microseconds = measure_styles(engine, population, dict.fromkeys(["plain", *styles]), steps, request_count, cold)
-        for style, value in microseconds.items():
-            print(f"{style:32}{value:8.1f} µs {value / microseconds['plain']:6.1f}")
+    print_costs(engine, population, styles if steps else (), steps, request_count, cold)
 
 
 if __name__ == "__main__":

@@ -148,6 +148,7 @@ class RequestState(Struct):
     first_list_end: int  # The accumulator position after the entries of the first seed.
     cluster: int  # NO_INDEX without one.
     entry_budget: int
+    used_budget: int  # No item within this lower budget is still a candidate.
     is_truncated: bool  # The budget has cut off a seed's list.
     is_degraded: bool
     # A result's value is its score in millionths, above SOURCE_BIT_COUNT bits of sources.

@@ -23,6 +23,7 @@ _MAX_ENTRY_COUNT = 1 << 16
 class ValueSet(Struct):
     attributes: int  # A bit for each attribute that the set applies to, even if it has none of its values.
     bitmap: Array[UInt32]  # By value code.
+    word_counts: Array[int]  # By attribute: the words of its bitmap up to the last with a bit.
     codes: Array[UInt32]
     code_count: int
 
@@ -45,7 +46,11 @@ class Conditions(Struct):
 
 
 def _create_value_set(max_count: int) -> ValueSet:
-    return ValueSet(bitmap=allocate_array(UInt32, _CODE_COUNT // 32), codes=allocate_array(UInt32, max_count + 1))
+    return ValueSet(
+        word_counts=allocate_array(int, ATTRIBUTE_CAPACITY),
+        bitmap=allocate_array(UInt32, _CODE_COUNT // 32),
+        codes=allocate_array(UInt32, max_count + 1),
+    )
 
 
 def create_conditions(attributes: Attributes) -> Conditions:
@@ -77,13 +82,15 @@ def add_code(values: ValueSet, code: int) -> None:
     values.codes[values.code_count] = code
     values.code_count += not contains_code(values, code)
     values.bitmap[code >> 5] |= 1 << (code & 31)
-    values.attributes |= 1 << (code >> NUMBER_BITS)
+    attribute, word_index = code >> NUMBER_BITS, code % MAX_DISTINCT_VALUES >> 5
+    values.word_counts[attribute] = max(values.word_counts[attribute], word_index + 1)
+    values.attributes |= 1 << attribute
 
 
 @compile_helper
 def _clear_values(values: ValueSet) -> None:
     for index in range(values.code_count):
-        values.bitmap[values.codes[index] >> 5] = 0
+        values.bitmap[values.codes[index] >> 5] = values.word_counts[values.codes[index] >> NUMBER_BITS] = 0
     values.attributes = values.code_count = 0
 
 

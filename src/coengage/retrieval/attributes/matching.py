@@ -18,9 +18,11 @@ from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inlin
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.lane_gather import gather_lanes
 from coengage.jit.types import Array, Bytes, Int32, UInt8, UInt32
-from coengage.jit.vectors import LANE_COUNT, count_lanes, find_first_lane, load_vector
+from coengage.jit.vectors import LANE_COUNT, count_lanes, fill_lanes, find_first_lane, load_vector, replace_lanes
+from coengage.live.items import LiveItems, is_bit_set
 from coengage.retrieval.attributes.conditions import (
     Conditions,
+    ValueSet,
     add_code,
     are_conditions_current,
     contains_code,
@@ -42,17 +44,22 @@ from coengage.retrieval.attributes.store import (
 from coengage.retrieval.requests import MAX_COUNT, Request
 
 _OUTDATED = -1
+_MAX_COMPARED_WORDS = 8  # Selecting among more takes longer than a gather.
 
 
 @compile_inline
-def _find_inline_values(bitmap: Array[UInt32], cells: Any, lanes: int) -> int:
-    """Return those `lanes` of the vector `cells` whose mask or single value is in `bitmap`."""
-    found_lanes = (cells >= 0) & (cells & bitmap[0] != 0)  # As signed integers, only masks are positive.
-    single_lanes = lanes & (cells <= UNKNOWN_CELL - 1)
-    if single_lanes != 0:
-        words = gather_lanes(bitmap, 0, (cells & (MAX_DISTINCT_VALUES - 1)) >> 5, single_lanes)
-        found_lanes |= (words >> (cells & 31)) & 1 != 0
-    return lanes & found_lanes
+def _find_inline_values(values: ValueSet, attribute: int, cells: Any, lanes: int) -> int:
+    """Return those `lanes` of the vector `cells` whose mask or single value is among `values`."""
+    bitmap, word_count = get_bitmap(values, attribute), values.word_counts[attribute]
+    indexes, single_lanes = (cells & (MAX_DISTINCT_VALUES - 1)) >> 5, lanes & (cells <= UNKNOWN_CELL - 1)
+    if word_count > _MAX_COMPARED_WORDS:
+        words = gather_lanes(bitmap, 0, indexes, single_lanes)
+    else:
+        words = fill_lanes(0)
+        for index in range(word_count):
+            words = replace_lanes(words, indexes == index, bitmap[index])
+    mask_lanes = lanes & (cells >= 0)  # As signed integers, only masks are positive.
+    return mask_lanes & (cells & bitmap[0] != 0) | single_lanes & ((words >> (cells & 31)) & 1 != 0)
 
 
 @compile_helper
@@ -91,9 +98,9 @@ def _match_cells(conditions: Conditions, attribute: int, keys: Array[UInt32], ce
     set_lanes = _find_set_lanes(vector, lanes)
     lanes &= ~set_lanes & (vector != UNKNOWN_CELL)
     if conditions.required.attributes >> attribute & 1:
-        lanes = _find_inline_values(get_bitmap(conditions.required, attribute), vector, lanes)
+        lanes = _find_inline_values(conditions.required, attribute, vector, lanes)
     if conditions.rejected.attributes >> attribute & 1:
-        lanes &= ~_find_inline_values(get_bitmap(conditions.rejected, attribute), vector, lanes)
+        lanes &= ~_find_inline_values(conditions.rejected, attribute, vector, lanes)
     return lanes | _match_sets(conditions, attribute, keys, cells, set_lanes) if set_lanes != 0 else lanes
 
 
@@ -150,8 +157,9 @@ def filter_entries(
     totals, attributes = conditions.attributes.totals, get_filtered_attributes(conditions)
     change = totals.change
     order_memory()
-    for mask in (attributes & conditions.first_attributes, attributes & ~conditions.first_attributes):
-        length, prefix_length = filter_by_attributes(conditions, mask, keys, values, length, prefix_length)
+    first, sets = conditions.first_attributes, totals.set_attributes  # A set takes far longer to match.
+    for mask in (first & ~sets, ~first & ~sets, first & sets, ~first & sets):
+        length, prefix_length = filter_by_attributes(conditions, attributes & mask, keys, values, length, prefix_length)
     order_memory()
     is_writer_idle = change == totals.change and (change == 0 or change & NO_INDEX == NO_INDEX)
     if is_writer_idle or count_lanes(attributes) == 1:
@@ -165,27 +173,22 @@ def filter_entries(
 
 
 @compile_helper
-def copy_popular_candidates(conditions: Conditions, start: int, end: int, keys: Array[UInt32]) -> int:
-    """Write the popular items of these ranks, less most of those with a rejected value. Return their number.
-
-    Up to LANE_COUNT further elements are overwritten.
-    """
-    attributes, count = conditions.attributes, 0
+def copy_popular_candidates(conditions: Conditions, items: LiveItems, start: int, end: int, keys: Array[UInt32]) -> int:
+    """Write the popular items from rank `start` to `end`, less most mismatches, and return their number."""
+    attributes, required, rejected, count = conditions.attributes, conditions.required, conditions.rejected, 0
     for block in range(start, end, LANE_COUNT):
-        lanes, remaining_attributes = select_first_lanes(end - block), conditions.rejected.attributes
+        lanes, remaining_attributes = select_first_lanes(end - block), get_filtered_attributes(conditions)
         while remaining_attributes != 0 and lanes != 0:
             attribute = find_first_lane(remaining_attributes)
             cells = load_vector(get_popular_cells(attributes, attribute), block)
-            lanes &= (cells != UNKNOWN_CELL) & ~_find_inline_values(
-                get_bitmap(conditions.rejected, attribute), cells, lanes
-            )
+            order_memory()
+            if (required.attributes & ~attributes.totals.set_attributes) >> attribute & 1:
+                lanes = _find_inline_values(required, attribute, cells, lanes)
+            lanes &= (cells != UNKNOWN_CELL) & ~_find_inline_values(rejected, attribute, cells, lanes)
             remaining_attributes &= remaining_attributes - 1
         while lanes != 0:
-            keys[count], count, lanes = (
-                attributes.popular_items[block + find_first_lane(lanes)],
-                count + 1,
-                lanes & (lanes - 1),
-            )
+            keys[count], lanes = attributes.popular_items[block + find_first_lane(lanes)], lanes & (lanes - 1)
+            count += items.totals.blocked_count == 0 or not is_bit_set(items.blocked, keys[count])
     return count
 
 

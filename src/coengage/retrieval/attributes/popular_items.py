@@ -4,7 +4,7 @@
 """
 
 from coengage.index.attributes.cells import MASK_VALUE_COUNT, SINGLE_CELL, UNKNOWN_CELL
-from coengage.jit.arrays import prefetch_element
+from coengage.jit.arrays import order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Array, UInt32
 from coengage.jit.vectors import LANE_COUNT
@@ -54,6 +54,8 @@ def get_popular_cells(attributes: Attributes, attribute: int) -> Array[UInt32]:
 def set_popular_cell(attributes: Attributes, attribute: int, rank: int, cell: int, numbers: Array[UInt32]) -> None:
     """`numbers` is scratch memory."""
     if cell > UNKNOWN_CELL:
+        attributes.totals.set_attributes |= 1 << attribute
+        order_memory()
         mask = 0
         for index in range(list_values(attributes, attribute, attributes.popular_items[rank], cell, numbers)):
             mask |= 1 << numbers[index] if numbers[index] < MASK_VALUE_COUNT else 0

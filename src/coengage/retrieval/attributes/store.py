@@ -60,6 +60,7 @@ class AttributeTotals(Struct):
     changed_attributes: int  # A bit for each attribute of that item whose cell `previous_cells` holds.
     attribute_count: int
     paged_attributes: int  # A bit for each attribute with a page.
+    set_attributes: int  # A bit for each attribute with a set in a popular item's cell.
     incomplete_attributes: int  # A bit for each attribute with an UNKNOWN_CELL, or with missing members.
     unknown_page: int  # The position of a page of UNKNOWN_CELL, which replaces each page that doesn't fit.
     has_dropped_names: bool  # Any item may then have an attribute that `terms` lacks.

@@ -13,7 +13,7 @@ from coengage.jit.types import Array, UInt32
 from coengage.live.id_map import NO_POSITION
 from coengage.live.items import is_bit_set
 from coengage.live.user_events import MAX_BLOCK_COUNT, get_block, get_block_keys
-from coengage.retrieval.attributes.conditions import are_conditions_current, resolve_conditions
+from coengage.retrieval.attributes.conditions import are_conditions_current, get_filtered_attributes, resolve_conditions
 from coengage.retrieval.attributes.matching import admit_entries, copy_popular_candidates
 from coengage.retrieval.completeness import lacks_records
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
@@ -194,22 +194,25 @@ def _fill_from_members(context: Context, request: RequestState, code: int, min_l
 
 
 @compile_helper
-def _fill_from_popular_items(context: Context, request: RequestState, min_length: int) -> None:
-    """Read on after `context.popular`."""
-    accumulator = context.accumulator
-    end = min(SCAN_LIMIT + context.live.items.totals.blocked_count, len(context.graph.popular_items))
-    for rank in range(popular.MAX_LENGTH, end, _FILL_STEP):
+def _fill_from_popular_items(context: Context, request: RequestState, min_length: int) -> int:
+    accumulator, conditions, items = context.accumulator, context.conditions, context.live.items
+    if get_filtered_attributes(conditions) == 0 and not _has_limits(context):
+        return _fill_from_list(context, request, context.popular.keys[: context.popular.length], min_length)
+    end = (popular.MAX_LENGTH if conditions.required.attributes != 0 else SCAN_LIMIT) + items.totals.blocked_count
+    end = min(end, len(context.graph.popular_items))
+    for rank in range(0, end, _FILL_STEP):
         if request.result_count == request.options.count:
             break
         start, end_rank = accumulator.end, min(rank + _FILL_STEP, end)
-        accumulator.end += copy_popular_candidates(context.conditions, rank, end_rank, accumulator.keys[start:])
+        accumulator.end += copy_popular_candidates(conditions, items, rank, end_rank, accumulator.keys[start:])
         remove_mismatches(context, request, start)
         min_length = _append_fill(context, request, min_length)
+    return min_length
 
 
 @compile_helper
 def _fill_response(context: Context, request: RequestState) -> None:
-    """Read the lists of the filter's values, the trending and the popular list, and the other items of either."""
+    """Read the lists of the filter's values, the trending and the popular list, and the values' other items."""
     cache, conditions = context.value_lists, context.conditions
     codes, min_length = cache.codes[: cache.code_count], request.options.count - request.result_count
     reset_accumulator(context.accumulator)
@@ -218,13 +221,11 @@ def _fill_response(context: Context, request: RequestState) -> None:
         min_length = _fill_from_list(context, request, get_value_list(cache, codes[row]), min_length)
     conditions.first_attributes = ~conditions.first_attributes
     if cache.has_unlisted_items:
-        for fill in (context.trending, context.popular):
-            min_length = _fill_from_list(context, request, fill.keys[: fill.length], min_length)
+        min_length = _fill_from_list(context, request, context.trending.keys[: context.trending.length], min_length)
+        min_length = _fill_from_popular_items(context, request, min_length)
     conditions.first_attributes = ~conditions.first_attributes
     for row in range(len(codes)):
         min_length = _fill_from_members(context, request, codes[row], min_length)
-    if conditions.required.attributes == 0 and context.popular.length == popular.MAX_LENGTH:
-        _fill_from_popular_items(context, request, min_length)
     _append_fill(context, request, to_int64(1))
 
 
@@ -247,6 +248,7 @@ def _append_tiers(context: Context, request: RequestState) -> None:
                 if _has_earlier_tier(context, request) and context.fusion.candidate_count == CANDIDATE_COUNT:
                     has_more = True  # The same budget may have further candidates.
                     continue
+            request.used_budget = request.entry_budget
         request.entry_budget = min(BUDGET_GROWTH * request.entry_budget, item_lists.MAX_ENTRY_BUDGET)
     if request.result_count < request.options.count and request.options.sources & FALLBACK:
         _fill_response(context, request)
@@ -256,7 +258,7 @@ def _append_tiers(context: Context, request: RequestState) -> None:
 def rank_request(context: Context, request: RequestState) -> None:
     conditions, is_ranked, request.is_degraded = context.conditions, False, False
     while not is_ranked:
-        request.entry_budget, request.result_count = context.ranking.entry_budget, 0
+        request.entry_budget, request.used_budget, request.result_count = context.ranking.entry_budget, 0, 0
         clear_head_queue(context.head_queue)
         resolve_conditions(conditions, request.filter, request.exclude_filter, request.max_per_value)
         if not conditions.matches_nothing:

@@ -8,6 +8,7 @@ import numpy as np
 from coengage.index.lists import get_scale, prefetch_entries
 from coengage.jit.arrays import prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.types import Array
 from coengage.live.item_queues import get_queue_id
 from coengage.retrieval.context import Context, RequestState
 from coengage.retrieval.hop import FILTER_HOP_SEED_COUNT, extend_seeds
@@ -66,6 +67,23 @@ def _stage_new_seeds(context: Context, request: RequestState, seed_share: float)
 
 
 @compile_helper
+def _remove_used_prefixes(
+    context: Context, request: RequestState, seeds: Array[Seed], entries_per_weight: float, used_per_weight: float
+) -> None:
+    """Remove the entries that an earlier read had too. They count for the normalization, but need no filtering."""
+    keys, values, source, end = context.accumulator.keys, context.accumulator.values, 1, 1
+    for row in range(len(seeds)):
+        length = _get_prefix_length(seeds[row], entries_per_weight, row < len(request.seeds))
+        used_length = min(_get_prefix_length(seeds[row], used_per_weight, row < len(request.seeds)), length)
+        for position in range(source + used_length, source + length):
+            keys[end], values[end], end = keys[position], values[position], end + 1
+        source += length
+        if row == 0:
+            request.first_list_end = end
+    context.accumulator.end = end
+
+
+@compile_helper
 def stage_entries(context: Context, request: RequestState, share: float) -> None:
     seeds, accumulator, coding = extend_seeds(context, request), context.accumulator, context.graph.item_lists.coding
     start, own_count = accumulator.end, len(request.seeds)
@@ -88,4 +106,6 @@ def stage_entries(context: Context, request: RequestState, share: float) -> None
     request.is_truncated = accumulator.end - start < total_length and not is_last_read
     seed_share = share / max(own_weight + request.new_seed_count, 1)
     normalize_values(accumulator, start, max(share - seed_share * request.new_seed_count, 0.0), 0.0)
+    if request.used_budget != 0 and len(seeds) != 0:
+        _remove_used_prefixes(context, request, seeds, entries_per_weight, request.used_budget / total_weight)
     _stage_new_seeds(context, request, seed_share)
