@@ -5,6 +5,7 @@ from pathlib import Path
 
 
 def test_kernels_stay_within_their_arrays():
-    paths = [Path(__file__).with_name(f"test_{name}.py") for name in ("candidates", "directives", "filters", "pool")]
+    names = "attribute_columns", "candidates", "directives", "filters", "pool"
+    paths = [Path(__file__).with_name(f"test_{name}.py") for name in names]
     command = [sys.executable, "-m", "pytest", "-q", "-x", "-p", "no:cacheprovider", *paths]
     assert subprocess.run(command, env=os.environ | {"NUMBA_BOUNDSCHECK": "1"}).returncode == 0
