@@ -125,7 +125,7 @@ def test_value_with_more_items_than_members_keeps_its_best_and_stays_full_as_ite
 
 
 @pytest.mark.parametrize("is_live", [False, True])
-@pytest.mark.parametrize("common_values", [["common"], ["common", *range(40)]])
+@pytest.mark.parametrize("common_values", [["common"], ["common", *range(40)], [*range(200), "common"]])
 def test_fill_finds_rare_items_among_the_least_popular(deploy_columns, is_live, common_values):
     item_ids = [f"item-{number}" for number in range(12_000)]
     graph = Graph(item_ids, {}, popular={item_id: 1 / (1 + rank) for rank, item_id in enumerate(item_ids)})
@@ -135,6 +135,8 @@ def test_fill_finds_rare_items_among_the_least_popular(deploy_columns, is_live, 
     expected = ["item-9000", "item-9001", "item-11999"]
     assert get_matches(deployment, exclude_filter={"a": "common"}) == expected
     assert get_matches(deployment, max_per_value={"a": 1}) == ["item-0", *expected]
+    deployment.set_attributes({"item-8000": {"a": ["rare"]}})
+    assert get_matches(deployment, exclude_filter={"a": common_values}) == ["item-8000", *expected]
 
 
 def test_attribute_that_exceeds_the_budget_is_flagged_and_the_others_stay(deploy_columns, monkeypatch):
@@ -145,6 +147,13 @@ def test_attribute_that_exceeds_the_budget_is_flagged_and_the_others_stay(deploy
     assert response["pool_degraded"] and response["items"] and items.keys().isdisjoint(response["items"])
     response = deployment.recommend("reader", filter=[b"type:1"], count=1000)
     assert (len(response["items"]), response["pool_degraded"]) == (200, False)
+
+
+def test_version_has_no_columns_if_the_registered_ids_exceed_the_budget(deploy_columns, monkeypatch):
+    monkeypatch.setattr(attribute_columns, "_MIN_COLUMN_BUDGET", 0)
+    table = create_attributes({f"{number:0200}": {"type": [1]} for number in range(400)})
+    manifests = (deploy_columns([table], version_memory=size).manifest for size in (50_000, 500_000))
+    assert [(manifest.attribute_offset, manifest.attribute_names) for manifest in manifests] == [(0, []), (1, ["type"])]
 
 
 def test_change_that_does_not_fit_never_leaves_the_built_value_in_force(deploy_columns):

@@ -48,6 +48,5 @@ def add_attribute_columns(
     plan = Plan(config, None, None, None, None, (boundaries, boundaries))
     columns = build_attribute_columns(executor, records, 1, plan, indexes, version_memory)
     executor.store.delete_files(records.files + [file for result in indexes for file in (result.nodes, result.popular)])
-    return manifest.model_copy(
-        update={"common_files": [*manifest.common_files, *columns.files], "attribute_names": list(columns.names)}
-    )
+    fields = {"attribute_offset": columns.offset, "attribute_names": list(columns.names)}
+    return manifest.model_copy(update=fields | {"common_files": [*manifest.common_files, *columns.files]})

@@ -27,7 +27,7 @@ SINGLE_CELL = 1 << MASK_VALUE_COUNT
 UNKNOWN_CELL = SINGLE_CELL + MAX_DISTINCT_VALUES
 LIVE_SET_CELL = 3 << 30
 SET_HEADER_SIZE = ID_HEADER_SIZE + 1
-MAX_SET_SIZE = SET_HEADER_SIZE + 4 * MAX_VALUE_COUNT + COPY_SIZE  # With the padding that its writer needs.
+MAX_SET_SIZE = SET_HEADER_SIZE + 4 * MAX_VALUE_COUNT + COPY_SIZE  # With the padding that a comparison needs.
 SET_PADDING = 4 * LANE_COUNT  # Bytes that a reader may load after a set.
 _ELEMENTS_PER_STEP = 4
 
@@ -43,12 +43,13 @@ def write_set(target: Bytes, numbers: Array[UInt32]) -> int:
     max_number, body = numbers[len(numbers) - 1], target[SET_HEADER_SIZE:]
     element_size, bitmap_size = find_last_lane(max_number | 1) // 8 + 1, 4 * (max_number // 32 + 1)
     size = min(bitmap_size, element_size * len(numbers))
-    fill_array(body[:size], 0)
-    for index in range(len(numbers)):
-        if size == bitmap_size:
-            as_uint32(body)[numbers[index] >> 5] |= 1 << (numbers[index] & 31)
-        else:
-            as_uint32(body[element_size * index :])[0] = numbers[index]
+    if size == bitmap_size:
+        fill_array(body[:size], 0)
+        for index in range(len(numbers)):
+            body[numbers[index] >> 3] |= 1 << (numbers[index] & 7)
+    else:
+        for offset in range(size):
+            body[offset] = numbers[offset // element_size] >> 8 * (offset % element_size)
     as_uint16(target)[0], target[ID_HEADER_SIZE] = 1 + size, 0 if size == bitmap_size else element_size
     return SET_HEADER_SIZE + size
 

@@ -31,8 +31,9 @@ from coengage.retrieval.attributes.conditions import (
     get_filtered_attributes,
     resolve_conditions,
 )
-from coengage.retrieval.attributes.popular_items import get_popular_cells
+from coengage.retrieval.attributes.popular_items import get_popular_words
 from coengage.retrieval.attributes.store import (
+    PLANE_COUNT,
     Attributes,
     get_set,
     get_value_code,
@@ -180,11 +181,15 @@ def copy_popular_candidates(conditions: Conditions, items: LiveItems, start: int
         lanes, remaining_attributes = select_first_lanes(end - block), get_filtered_attributes(conditions)
         while remaining_attributes != 0 and lanes != 0:
             attribute = find_first_lane(remaining_attributes)
-            cells = load_vector(get_popular_cells(attributes, attribute), block)
+            cells = load_vector(get_popular_words(attributes, attribute, 0), block)
             order_memory()
             if (required.attributes & ~attributes.totals.set_attributes) >> attribute & 1:
                 lanes = _find_inline_values(required, attribute, cells, lanes)
             lanes &= (cells != UNKNOWN_CELL) & ~_find_inline_values(rejected, attribute, cells, lanes)
+            has_sets = attributes.totals.set_attributes >> attribute & 1
+            for plane in range(1, min(rejected.word_counts[attribute], PLANE_COUNT) if has_sets else 0):
+                words = load_vector(get_popular_words(attributes, attribute, plane), block)
+                lanes &= words & get_bitmap(rejected, attribute)[plane] == 0
             remaining_attributes &= remaining_attributes - 1
         while lanes != 0:
             keys[count], lanes = attributes.popular_items[block + find_first_lane(lanes)], lanes & (lanes - 1)

@@ -1,14 +1,18 @@
 """The ranks of the version's popular items, and their cells in rank order, which a request can scan quickly.
 
-`popular_ranks` is a hash table of `key << 32 | rank + 1`. `popular_cells` has only some of a set's values.
+`popular_ranks` is a hash table of `key << 32 | rank + 1`. `popular_cells` has PLANE_COUNT words per attribute and rank.
+The first is the cell, with only some values of a set. For an attribute with sets, the others continue a bitmap of the
+item's values. Every value in these words is the item's, so one that a request rejects suffices to skip the item.
 """
 
-from coengage.index.attributes.cells import MASK_VALUE_COUNT, SINGLE_CELL, UNKNOWN_CELL
+from coengage.index.attributes.cells import SINGLE_CELL, UNKNOWN_CELL
 from coengage.jit.arrays import order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Array, UInt32
 from coengage.jit.vectors import LANE_COUNT
-from coengage.retrieval.attributes.store import Attributes, list_values, read_cells
+from coengage.retrieval.attributes.store import PLANE_COUNT, Attributes, list_values, read_cells
+
+_BITMAP_RANK_COUNT = 1 << 17  # Only a request that meets hidden items scans more.
 
 
 @compile_inline
@@ -45,27 +49,33 @@ def index_popular_items(attributes: Attributes) -> None:
 
 
 @compile_inline
-def get_popular_cells(attributes: Attributes, attribute: int) -> Array[UInt32]:
+def get_popular_words(attributes: Attributes, attribute: int, plane: int) -> Array[UInt32]:
     """A vector can be loaded at any rank."""
-    return attributes.popular_cells[(len(attributes.popular_items) + LANE_COUNT) * attribute :]
+    length = len(attributes.popular_items) + LANE_COUNT
+    return attributes.popular_cells[length * (PLANE_COUNT * attribute + plane) :]
 
 
 @compile_helper
 def set_popular_cell(attributes: Attributes, attribute: int, rank: int, cell: int, numbers: Array[UInt32]) -> None:
     """`numbers` is scratch memory."""
-    if cell > UNKNOWN_CELL:
-        attributes.totals.set_attributes |= 1 << attribute
-        order_memory()
-        mask = 0
-        for index in range(list_values(attributes, attribute, attributes.popular_items[rank], cell, numbers)):
-            mask |= 1 << numbers[index] if numbers[index] < MASK_VALUE_COUNT else 0
-        cell = mask if mask != 0 else SINGLE_CELL + numbers[0]
-    get_popular_cells(attributes, attribute)[rank] = cell
+    attributes.totals.set_attributes |= int(cell > UNKNOWN_CELL) << attribute
+    order_memory()
+    if attributes.totals.set_attributes >> attribute & 1:
+        count, index = list_values(attributes, attribute, attributes.popular_items[rank], cell, numbers), 0
+        for plane in range(PLANE_COUNT if rank < _BITMAP_RANK_COUNT else 1):
+            word = 0
+            while index < count and numbers[index] >> 5 == plane:
+                word, index = word | 1 << (numbers[index] & 31), index + 1
+            if plane != 0:
+                get_popular_words(attributes, attribute, plane)[rank] = word
+            elif cell > UNKNOWN_CELL:
+                cell = word % SINGLE_CELL or SINGLE_CELL + numbers[count - 1]
+    get_popular_words(attributes, attribute, 0)[rank] = cell
 
 
 @compile_helper
 def load_popular_cells(attributes: Attributes, attribute: int, numbers: Array[UInt32]) -> None:
-    cells = get_popular_cells(attributes, attribute)
+    cells = get_popular_words(attributes, attribute, 0)
     read_cells(attributes, attribute, attributes.popular_items, cells)
     for rank in range(len(attributes.popular_items)):
         set_popular_cell(attributes, attribute, rank, cells[rank], numbers)

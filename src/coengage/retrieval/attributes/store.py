@@ -47,6 +47,7 @@ from coengage.live.id_map import (
     get_node_id,
 )
 
+PLANE_COUNT = 8  # See popular_items.py.
 _PAGE_BITS = 4
 PAGE_LENGTH = 1 << _PAGE_BITS
 _MAX_ARENA_SIZE = 16 << 30  # A cell can hold any position.
@@ -93,7 +94,7 @@ def describe_layout(files: ShardFiles, key_count: int, live_bytes: int) -> dict[
         **dict.fromkeys(_PER_ATTRIBUTE_NAMES, (UInt32, ATTRIBUTE_CAPACITY)),
         "member_positions": (UInt32, ATTRIBUTE_CAPACITY * MAX_DISTINCT_VALUES),
         "popular_ranks": (int, 2 * popular_count + 1),
-        "popular_cells": (UInt32, ATTRIBUTE_CAPACITY * (popular_count + LANE_COUNT)),
+        "popular_cells": (UInt32, ATTRIBUTE_CAPACITY * PLANE_COUNT * (popular_count + LANE_COUNT)),
         **dict.fromkeys(("terms", "sets"), (UInt32, 1 << (arena_size >> 12).bit_length())),
         "attribute_arena": (UInt8, arena_size),
         "attribute_usage": (ArenaUsage, 1),
