@@ -8,6 +8,7 @@ import pytest
 
 from coengage.build.pipeline import STAGE_SHARES
 from coengage.config import Config
+from coengage.core.aggregates import RetentionRule, StoredAggregates
 from coengage.publication.progress import StageProgress
 from coengage.publication.records import BuildInputs
 from coengage.roles.controller import build_runner
@@ -15,6 +16,7 @@ from coengage.roles.controller.deadline import BuildBudget
 
 TASK_COUNT = 10
 INPUTS = replace(BuildInputs(*[0] * len(fields(BuildInputs))), build_id="build", attempt_id="build", budget_scale=1.0)
+INPUTS = replace(INPUTS, aggregates=StoredAggregates(RetentionRule(0, {})))
 
 
 def create_runner(monkeypatch, stage_names, cached_names=()):
@@ -30,7 +32,7 @@ def create_runner(monkeypatch, stage_names, cached_names=()):
                     else:
                         clock.return_value += 1000 * STAGE_SHARES[name] / TASK_COUNT
                     yield on_progress(StageProgress(name, TASK_COUNT, 0, count))
-            result.set_result(Mock(model_copy=lambda update: Mock(memory=None, event_count=0)))
+            result.set_result(Mock(attribute_offset=0, model_copy=lambda update: Mock(memory=None, event_count=0)))
 
         async def run_build(_):
             return await result

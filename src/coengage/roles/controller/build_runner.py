@@ -580,7 +580,8 @@ class BuildRunner:
         input_files = [*inputs.aggregates.files, *(inputs.attribute_records.files if inputs.attribute_records else ())]
         manifest = await self._run_stages(inputs.attempt_id, build, input_files, check_deadline, cached_attempts)
         if manifest.attribute_offset:
-            await release_idle_names(self._etcd, inputs.build_id, manifest.attribute_names)
+            with contextlib.suppress(UnavailableError):  # The next build releases them.
+                await release_idle_names(self._etcd, inputs.build_id, manifest.attribute_names)
         return manifest.model_copy(update={"rows_read": inputs.rows_read})
 
     async def _run_stages(
