@@ -48,3 +48,29 @@ then needs 730 ns per event to decode, split and sort them, so faster kernels fo
 time until the events are served. We stopped there.
 
 One file of 96M events and 703 MB became 13 segments, in a process whose peak was 1,369 MiB.
+
+`python -m benchmarks.import_on_workers` times the command on a local cluster, start-up included. On a busy machine, with a load
+average of 40 to 55 on 32 cores, 2 workers of 2 threads, and three runs each:
+
+| Input | Seconds | Workers' CPU per event, ns | 50% and 90% of the bundles, s |
+| --- | --- | --- | --- |
+| 1.6M events in one file | 3.8, 4.4, 4.4; an ordinary import 2.1, 3.2, 3.3 | 979, 1,072, 1,091 | |
+| 96M, integer IDs | 29.8, 33.1, 39.1 | 862, 862, 902 | 18.9 and 28.4 in the first |
+| 48M, UUIDs | 15.5, 18.1, 22.1 | 805, 901, 927 | 9.9 and 14.7 in the first |
+
+Those CPU times puzzled us until we saw that the first build starts after 2 s without a commit, and shares the workers. One small file
+gains nothing: a single thread reads it, and the command, the controller and the worker each add a start or a poll.
+
+## The ordinary import
+
+**The server's allocator.** Release 0.5.1 set an mmap threshold of 1 MiB, so every batch faulted its buffers in again. With 32 MiB,
+in four alternating pairs of 16M events on the busy machine, the server's system time fell from 355, 431, 172 and 254 ns per event to
+117, 84, 82 and 112. The imports took 10.4, 9.3, 5.0 and 7.5 s before, and 7.2, 4.7, 5.0 and 6.1 s after.
+
+**More merges at once (failed).** The controller runs five merges at a time on any machine, so we let each node register up to 8.
+On a quiet machine, `benchmarks.log_compaction --events 320000000` merged 4.1M, 4.0M and 5.5M events/s before, and 4.6M, 4.6M and
+5.3M after: no gain, with under five cores busy. A timeline showed why. Backfill waits at a backlog of 8 runs, and a round
+ends before the next is planned, so a round has about four runs. Commit a7f007fc has this design.
+
+**Threads within a merge.** A shorter merge shortens the round, and needs no registration. Up to 4 threads now take a merge's 16 ranges of
+slots. On the busy machine, a merge took 2.9, 4.3 and 4.0 s instead of 4.5, 5.8 and 7.4, and a storage process up to 1,143 MiB instead of 681.
