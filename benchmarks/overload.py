@@ -129,6 +129,7 @@ def start_deployment(directory, replicas, is_tls=False):
 def measure_overload(deployment, is_routing, client_names, factors):
     """Yield one row per run. A factor of 0 stands for half of the capacity, and a pause of all servers for 0.3 s.
 
+    `onset` is the p99 of the overload's first second, which the other figures omit.
     `goodput` and `attempts` are multiples of the capacity, and `lag` is the generator's longest delay in ms. `before`
     and `after` are the p99 at half of the capacity, the latter from 1 to 3 s after the overload, with its failed share.
     """
@@ -145,10 +146,11 @@ def measure_overload(deployment, is_routing, client_names, factors):
                 for process_id in itertools.chain(*deployment.process_ids):
                     os.kill(process_id, number)
         before = summarize_period(windows, OVERLOAD_START - 1, OVERLOAD_START)
-        during = summarize_period(windows, OVERLOAD_START + (not factor), OVERLOAD_END)
+        during = summarize_period(windows, OVERLOAD_START + 1, OVERLOAD_END)
+        onset = summarize_period(windows, OVERLOAD_START, OVERLOAD_START + 1)
         after = summarize_period(windows, OVERLOAD_END + RECOVERY_SECONDS - 1, OVERLOAD_END + RECOVERY_SECONDS + 1)
         yield (
-            f"{name} x{factor:g}: goodput={during['goodput'] / capacity:.2f} p99={during['p99_ms']} "
+            f"{name} x{factor:g}: goodput={during['goodput'] / capacity:.2f} p99={during['p99_ms']} onset={onset['p99_ms']} "
             f"attempts={during['attempts'] / capacity:.1f} lag={during['generator_lag_ms']:.0f} "
             f"before={before['p99_ms']} after={after['p99_ms']},{after['failed_share']:.1%}"
         )

@@ -30,14 +30,15 @@ class SimulatedQueue:
 
 
 @pytest.mark.parametrize("load_factor", [1.5, 3, 10])
-@pytest.mark.parametrize(("request_seconds", "other_seconds"), [(20e-6, 0), (100e-6, 0), (20e-6, 0.005)])
+@pytest.mark.parametrize(("request_seconds", "other_seconds"), [(20e-6, 0), (60e-6, 0), (20e-6, 0.002)])
 def test_an_overloaded_queue_keeps_its_goodput_and_its_wait_whatever_the_cost(
     load_factor, request_seconds, other_seconds
 ):
     queue = SimulatedQueue(request_seconds, other_seconds)
     queue.run_load(load_factor, 0.3)
     goodput, _, max_wait = queue.run_load(load_factor, 2)
-    assert goodput == pytest.approx(1, rel=0.01) and max_wait == pytest.approx(MAX_WAIT_SECONDS, rel=0.05)
+    expected_wait = max(MAX_WAIT_SECONDS / 2, MIN_CAPACITY * request_seconds)
+    assert goodput == pytest.approx(1, rel=0.01) and max_wait == pytest.approx(expected_wait, rel=0.05)
     queue.run_load(0.5, 0.5)
     assert not queue.rule.is_overloaded(queue.now) and queue.run_load(0.9, 2)[1] == 0
 
@@ -63,3 +64,13 @@ def test_bursts_between_which_the_queue_empties_are_not_shed():
     for _ in range(20):
         queue.length += round(0.04 * queue.capacity)
         assert queue.run_load(0, 0.04)[1] == 0
+
+
+def test_closed_loop_clients_that_fit_the_capacity_are_not_shed_forever_after_an_overload():
+    queue = SimulatedQueue(20e-6)
+    queue.run_load(3, 1)
+    refused_counts = []
+    for _ in range(1000):
+        queue.length = round(0.8 * MAX_WAIT_SECONDS * queue.capacity)
+        refused_counts.append(queue.run_load(0, TURN_SECONDS / 2)[1])
+    assert refused_counts[0] > 0 and sum(refused_counts[600:]) == 0

@@ -15,9 +15,9 @@ ARRIVAL_SUMS_BYTES = 16  # Per process.
 # Observing an interval takes a second wakeup, which is a large part of a small batch's cost.
 _UNOBSERVED_INTERVAL_COUNT = 3
 _MAX_UNOBSERVED_BATCH_SIZE = 160
-# Each batch has a fixed cost. The interval's limit doubles above this range of CPU utilization, and halves below it.
-_MIN_UTILIZATION, _MAX_UTILIZATION = 0.55, 0.7
-_MIN_RATE_SHARE = 0.8  # It also halves below this share of the request rate that last doubled it.
+# The interval's limit doubles above this CPU utilization, and halves if the additional batches would stay below it.
+_MAX_UTILIZATION = 0.7
+_BATCH_SECONDS = 0.0005  # The fixed cost of a batch.
 
 
 class BatchInterval:
@@ -39,7 +39,7 @@ class BatchInterval:
         self._set_target(0.0)
         self._max_interval = self._configured_max_interval = max_interval
         self._read_cpu_time = read_cpu_time
-        self._period_start = self._period_cpu_time = self._utilization_limit = self._busy_rate = 0.0
+        self._period_start = self._period_cpu_time = self._utilization_limit = 0.0
         self._request_count = self._unobserved_count = 0
         self._has_concurrency = False
 
@@ -102,9 +102,7 @@ class BatchInterval:
     def _observe_utilization(self, elapsed: float) -> None:
         cpu_time = self._read_cpu_time()
         utilization, self._period_cpu_time = (cpu_time - self._period_cpu_time) / elapsed, cpu_time
-        rate = self._request_count / elapsed
         if utilization > _MAX_UTILIZATION:
-            self._busy_rate = rate
             self._utilization_limit = min(2 * self._max_interval, self._configured_max_interval)
-        elif utilization < _MIN_UTILIZATION or rate < _MIN_RATE_SHARE * self._busy_rate:
+        elif (_MAX_UTILIZATION - utilization) * self._max_interval > _BATCH_SECONDS:
             self._utilization_limit /= 2

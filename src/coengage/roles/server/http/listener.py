@@ -26,7 +26,7 @@ from coengage.roles.server.runtime.shared_memory import SharedFile, map_shared_f
 RESERVED_DESCRIPTOR_COUNT = 64  # No connection gets these, so that a process can still load a version.
 _BACKLOG = 65535
 # While connections wait, they get this share of the process's time, and these seconds per iteration of the event loop.
-_TIME_SHARE, _MIN_TURN_SECONDS, _MAX_TURN_SECONDS = 0.1, 0.0003, 0.003
+_TIME_SHARE, _MIN_TURN_SECONDS, _MAX_TURN_SECONDS = 0.05, 0.0002, 0.003
 _SETUP_SECONDS = 0.0002  # The later cost of a connection's transport, first request and closing.
 _MAX_WAITING_COUNT = 4096
 _MIN_BACKLOG = 32  # With fewer waiting connections, a closed one is served, because its client may still read.

@@ -14,7 +14,6 @@ from coengage.roles.server.runtime.frames import FrameProtocol
 from coengage.roles.server.shards.peer import DEGRADED, FRESH, LAGGING, OVERLOADED, PING, REFUSED
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
-_MAX_MESSAGE_WAIT = MAX_WAIT_SECONDS / 2  # Its requests have already waited in their sender's queue.
 _TURN_SECONDS = 0.006  # More than a batch of the own clients takes, because a sender has already spent time on these.
 logger = structlog.get_logger(__name__)
 
@@ -33,7 +32,7 @@ class _Message(NamedTuple):
 class MessageQueue:
     """The messages of all peers. They take turns with the process's other work, and the oldest are shed."""
 
-    def __init__(self, max_wait: float = _MAX_MESSAGE_WAIT) -> None:
+    def __init__(self, max_wait: float = MAX_WAIT_SECONDS) -> None:
         self._admission = AdmissionRule(max_wait)
         self._messages: deque[_Message] = deque()
         self._request_count = 0
