@@ -15,8 +15,9 @@
 
 A process has three kinds of queue: its clients' recommendation requests, its peers' messages, and the reads that Python answers.
 Each is served in turns of a few milliseconds, and has an `AdmissionRule`. That measures the rate at which the queue drains while it has
-a backlog, and allows as many requests as drain in 20 ms (10 ms for messages, whose requests have waited once already). A larger
-backlog is shed once it can't end within 100 ms of its start.
+a backlog, and allows as many requests as drain in 20 ms. A larger backlog is shed once it can't end within 100 ms of its start.
+While it sheds, the queue holds half as much: at 20 ms, clients hedged the accepted requests, and [the goodput fell to 65%](../../measurements/requests/overload.md).
+Every 3 s it tries the whole length again, because closed-loop clients that fit it would otherwise be shed forever.
 
 | Option | Why not |
 | --- | --- |
@@ -43,7 +44,8 @@ refusals late, but not responses. What the thread can't finish, such as a write 
 ## Connections
 
 Accepting a connection is cheap, and its transport, first request and closing cost about 200 µs. So the acceptor empties Linux's queue
-into its own, serves the newest first, and closes those whose clients have gone. While requests keep the process busy, it gets a tenth of the time.
+into its own, serves the newest first, and closes those whose clients have gone. While requests keep the process busy, it gets a twentieth of the time.
+With a tenth, clients that reconnect lowered the goodput to 77% in the worst run.
 One connection that is served in time carries all later requests of its client, which is why the collapse ends. Under overload, a
 connection's first request is refused if the connection is older than 20 ms, so that a wait in this queue doesn't count as service.
 
@@ -53,4 +55,12 @@ backlog of 32 or more.
 Handshakes run in one thread: begun ones first, and then the newest. The `ssl` module releases the GIL during them.
 
 **After a burst,** the interval between batches stayed at 16 ms, because half load lay inside the band of utilization in which its limit
-neither doubles nor halves. It now also halves when the request rate has fallen by a fifth.
+neither doubled nor halved. Halving it when the request rate had fallen was not enough, probably because the limit also overshoots while it grows. It now halves
+whenever the additional batches, at 0.5 ms each, would keep the utilization below 70%.
+
+## What remains
+
+- A request that costs far more than ten plain ones still makes a turn long, because a batch has at least 128 requests.
+- A lagging server forwards similar users, explanations and batches to any current server, which may ask the lagging shard again.
+- Python parses a similarity or explain request before it can refuse it.
+- Nothing was measured with more than two shards, where a batch of 128 requests needs many small messages.

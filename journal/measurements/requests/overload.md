@@ -1,0 +1,81 @@
+# Overload, pauses and a slow replica
+
+`python -m benchmarks.overload` on an otherwise idle AMD EPYC with 32 virtual cores: 200,000 untuned nodes, two shards, one request process per
+server, no ingest, and `X-Request-ID` on every request. Plain clients choose a random server, so half of their requests are forwarded. Two
+clusters ran at a time. **Each cell is one run.** The decisions are in [overload.md](../../decisions/requests/overload.md) and
+[slow-replicas.md](../../decisions/requests/slow-replicas.md).
+
+The capacity is the goodput of 300 closed-loop connections per server: 50,000 to 69,000 responses/s, and 35,000 to 49,000 with TLS.
+A request that finds no connection fails in the client, and the generator opens at most 15,000 a second (1,500 with TLS). So at 10 times
+the capacity, the servers saw 1 to 4 times.
+
+| Client | Connections per server | Behavior |
+| --- | --: | --- |
+| Fixed pool | 1,800, used in rotation | A timeout of 2 s |
+| Timeouts | Up to 8,100 | Closes its connection after 100 ms |
+| Retries and hedges | Up to 8,100 | That, with two immediate retries and a hedge after 30 ms, without a budget |
+
+## The first design (d02e60c)
+
+Its queues held 20 ms while they shed, and connections got a tenth of the time. A cell has the goodput as a share of the capacity, and the p99 of the accepted
+requests in ms, over all 4 s of the overload.
+
+| Client | Route, protocol | 1.5 times | 3 times | 10 times | 0.5.1 at 3 times |
+| --- | --- | --- | --- | --- | --- |
+| Fixed pool | Routing | 0.87, 40 | 0.84, 40 | 0.81, 53 | 0.55, 55 |
+| | Plain | 0.89, 67 | 0.92, 62 | 0.82, 85 | 0.74, 79 |
+| | Routing, TLS | 0.84, 39 | 0.87, 55 | 0.72, 62 | |
+| | Plain, TLS | 0.95, 79 | 0.98, 96 | 0.95, 99 | |
+| Timeouts | Routing | 0.88, 15 | 0.97, 17 | 0.90, 30 | 0.80, 23 |
+| | Plain | 0.80, 45 | 0.88, 42 | 0.86, 45 | 0.30, 31, and half failed afterward |
+| | Routing, TLS | 0.84, 33 | 0.94, 36 | 1.04, 31 | |
+| | Plain, TLS | 0.77, 82 | 0.88, 79 | 0.96, 67 | |
+| Retries and hedges | Routing | 0.68, 62 | 0.64, 55 | 0.65, 57 | |
+| | Plain | 0.64, 73 | 0.66, 70 | 0.75, 88 | |
+| | Routing, TLS | 0.73, 92 | 0.88, 70 | 0.88, 79 | |
+| | Plain, TLS | 0.68, 92 | 0.84, 82 | 0.91, 73 | |
+
+After a pause of 0.3 s at half load, 0.5.1 had no goodput for the remaining 6.7 s with the second client. This design answered at the offered rate, with the third.
+
+The run showed two faults. Accepted requests took about as long as the hedge delay, so many were answered twice. And at half load the p99 was
+often 35 ms, because the batch interval had reached 16 ms: with the third client, up to 2.5% of the requests then failed without any overload.
+
+## One of four replicas five times slower
+
+The replica's request process is stopped for 8 ms in every 10. The cells have the p99 in ms before, and from 1 s after that began.
+
+| Clients | 0.5.1 | d02e60c, two runs |
+| --- | --- | --- |
+| Plain, through four servers of the other shard | 16.4, 19.1 | 15.1, 15.7, twice |
+| One Python client at 1,500 requests/s, beside a load that keeps each replica half busy | 34.5, 39.5 | 30.5, 31.9 and 27.9, 9.1 |
+
+0.5.1 passed too, so this case doesn't show a gain: the healthy p99 is that of the batch interval, which hides a delay of 8 ms.
+`tests/api/test_client_routing.py` shows the rule on simulated servers, where the slow one keeps under 1% of the requests.
+
+## Where the event loop's time goes
+
+With plain clients, on a busy machine, by py-spy. The overloaded process still had batches of about 54 requests, so a batch now has at least 128.
+
+| Share of the samples | Closed loop | 2.5 times that rate |
+| --- | --: | --: |
+| Ranking, for its own clients and for the peer | 28% | 24% |
+| JSON | 7% | 7% |
+| Sending responses | 32% | 16% |
+| Reading requests | 5% | 7% |
+| Fetching the readable sockets from epoll | | 6% |
+| The rest, mostly the Python of each batch and message | 28% | 40% |
+
+## Other costs
+
+Side by side with 0.5.1 on a busy machine, three runs each.
+
+| Case | 0.5.1 | d02e60c |
+| --- | --- | --- |
+| Sequential reads with `min_version` while the storage nodes are paused: p50 / p99 in ms, one run | 50.3 / 54.2 | 0.9 / 4.6 |
+| A plain GET, CPU-µs of the request process | 31 to 38 | 36 to 39 |
+| With a varying `User-Agent` | 99 to 107 | 35 to 39 |
+| With 4,096 excluded UUIDs that the graph lacks, on 100 connections | 4,600 to 5,400 | 3,200 to 3,600 |
+| The same on 8 connections | 2,700 to 5,000 | 2,100 to 4,000 |
+
+**Wrong guess:** that Python's parsing was the cost of long exclusion lists. Kernels now take 96% of that request's time. Decoding the list takes 0.4 ms, and the
+engine the rest, presumably for looking up each ID.
