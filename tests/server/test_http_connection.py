@@ -161,8 +161,9 @@ def test_idle_connections_beyond_the_descriptor_limit_leave_others_a_refusal(tmp
     )
     with start_server(tmp_path, serving={"client_timeout": "1h"}) as server:
         with contextlib.ExitStack() as stack:
-            connections = [stack.enter_context(HttpSocket(server.port)) for _ in range(600)]
-            wait_until(lambda: select.select([item.socket for item in connections], [], [], 0)[0], "the first refusal")
+            sockets = [stack.enter_context(HttpSocket(server.port)).socket for _ in range(600)]
+            excess_count = len(sockets) - (400 - 192)
+            wait_until(lambda: len(select.select(sockets, [], [], 0)[0]) >= excess_count, "the refusals of the excess")
             refusal = server.send_request("/")
             assert refusal.status == 503 and "ulimit -n" in refusal.decode_json()["detail"]
         wait_until(lambda: server.send_request("/").status == 200, "a free connection")

@@ -72,7 +72,8 @@ async def test_a_full_queue_refuses_more_and_answers_or_sheds_each_request_once(
 
 
 class RefuseAll(AdmissionRule):
-    capacity = 0
+    def count_excess(self, length, now):
+        return length
 
     def is_overloaded(self, now):
         return True
