@@ -150,9 +150,10 @@ def measure_overload(deployment, is_routing, client_names, factors):
         onset = summarize_period(windows, OVERLOAD_START, OVERLOAD_START + 1)
         after = summarize_period(windows, OVERLOAD_END + RECOVERY_SECONDS - 1, OVERLOAD_END + RECOVERY_SECONDS + 1)
         yield (
-            f"{name} x{factor:g}: goodput={during['goodput'] / capacity:.2f} p99={during['p99_ms']} onset={onset['p99_ms']} "
-            f"attempts={during['attempts'] / capacity:.1f} lag={during['generator_lag_ms']:.0f} "
-            f"before={before['p99_ms']} after={after['p99_ms']},{after['failed_share']:.1%}"
+            f"{name} x{factor:g}: goodput={during['goodput'] / capacity:.2f} p99={during['p99_ms']} "
+            f"onset={onset['p99_ms']} attempts={during['attempts'] / capacity:.1f} "
+            f"lag={during['generator_lag_ms']:.0f} before={before['p99_ms']} "
+            f"after={after['p99_ms']},{after['failed_share']:.1%}"
         )
 
 
