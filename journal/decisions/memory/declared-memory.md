@@ -27,6 +27,7 @@ Available memory is no longer read anywhere. The samples, reservations, margins,
 | 1,536 | Pruned lists | **Stopped** after seven versions. No kill and no refusal, but a server reached 1,529 MiB, and publications slowed from 5 to 23 s. |
 | 2,048 | With the two fixes below | **Passed:** the table below |
 | 1,536 | The same, with 4 replicas and faults | **Passed.** Versions grew from 395 to 593 of 659 MiB, and the peak was 1,262 MiB. Swaps took 7 to 25 s until the commit. None of 45,715 requests of the Python client and 42,056 plain ones failed. |
+| 1,536 | The same, with 2 replicas and half of the nodes | **Passed.** Every version took its 329 MiB, and the peak was 1,220 MiB. Lists fell from 71 to 9% of their entries. From the eighth version on, events were evicted too, down to 63%. None of 59,657 responses failed, and none of the Python client's had the flag. |
 
 **Wrong guess:** that the slack would cover the main process's buffers. It held 350 MiB between publications and 500 during one, where it had declared 202.
 A mapping of 170 MiB was Arrow's own pool, which its IPC reader uses despite `set_memory_pool`. Servers now select the system allocator before they import Arrow,
@@ -47,7 +48,10 @@ and declare 128 MiB of buffers. We measured the two changes only together.
 
 The declaration without its slack is 1,843 MiB. No request failed. 467 of the Python client's 44,275 responses had `pool_degraded`, and we did not find out why.
 
+`python -m tests.faults.memory_run` had passed only the last of [its runs](server-memory.md#a-run-under-a-memory-limit). Its servers now declare their limit, and its first run passed, shortened to 14 minutes.
+They used at most 1,324 of 1,536 MiB. The flag ended with the first build, 33 s after the peak, and none of 762 later probes had it. The peak's graph is also smaller than it was, with short history rows.
+
 ## What remains
 
 - The pool's overflow blocks grow with other shards' activities, which a full live state still applies. A deletion can touch 8 more bytes per item. Only the slack covers both.
-- Lists get only a quarter of the files' memory before events are evicted. In the second run that was 7 to 14% of their entries, which the status reports as a problem.
+- Lists get only a quarter of the files' memory before events are evicted. In the runs with 1,536 MiB that was 7 to 14% of their entries, which the status reports as a problem.
