@@ -1,5 +1,6 @@
 """A Recommender beside forks and concurrent saves."""
 
+import functools
 import multiprocessing
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -35,21 +36,20 @@ def test_concurrent_saves_leave_a_complete_model(model, tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("method", ["recommend", "recommend_batch", "hide_items"])
 def test_child_that_is_forked_during_a_call_can_use_the_model(model, monkeypatch, method):
-    def run_slowly(exchange):
-        def wait_for_fork():
+    def call_slowly(function, *arguments):
+        if not has_started.is_set():
             has_started.set()
             has_forked.wait(0.5)  # The fork waits for this call, so this times out.
-            return (yield from exchange)
-
-        return original_run(exchange if has_started.is_set() else wait_for_fork())
+        return function(*arguments)
 
     def use_model():
         model.hide_items("tent")
         assert model.recommend("user-1-0").items
 
     use_model()
-    original_run, has_started, has_forked = model._engine.run, threading.Event(), threading.Event()
-    monkeypatch.setattr(model._engine, "run", run_slowly)
+    has_started, has_forked = threading.Event(), threading.Event()
+    for owner, name in (model._engine.engines[0], "_rank_message"), (model._engine._writers[0], "prepare_hides"):
+        monkeypatch.setattr(owner, name, functools.partial(call_slowly, getattr(owner, name)))
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(getattr(model, method), "tent")
         assert has_started.wait(60)

@@ -56,7 +56,7 @@ def wait_for_key(cluster, context, name):
 
 def signal_request_process(cluster, signal_number):
     server = psutil.Process(get_server_pid(cluster))  # With a cold kernel cache, it also has a compiler process.
-    find_child(server, "server.request_process").send_signal(signal_number)
+    find_child(server, "processes.request_process").send_signal(signal_number)
 
 
 @pytest.fixture
