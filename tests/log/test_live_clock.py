@@ -31,7 +31,7 @@ async def test_live_state_and_its_replay_have_the_clusters_time(log, monkeypatch
     )
     async with LogTailer(log.config, log.etcd, log.files, resources.clock) as tailer:
         host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, resources, Mock(), Mock())
-        await host.load(1, Mock(build_id="build", shard_count=1, log_offset=0), 0, image_path)
+        await host.load(1, Mock(build_id="build", shard_count=1, log_offset=0, attribute_offset=0), 0, image_path)
         consumer = Consumer(host._live_files[image_path].subscription)
         async with run_in_background(consumer.subscription.run(consumer.apply_chunk)):
             await consumer.wait_for_rows()
