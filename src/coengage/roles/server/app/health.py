@@ -187,7 +187,10 @@ def _check_memory(state: ClusterState) -> Iterator[Problem]:
     elif memory.limits_events and graph.retained_share < _MIN_RETAINED_SHARE:
         yield Problem(f"the servers' memory retains only {graph.retained_share:.1%} of the events: {remedy}")
     if (list_share := graph.replicated_list_share) is not None and list_share < _MIN_LIST_SHARE:
-        yield Problem(f"only {list_share:.1%} of the item lists' entries fit in serving.replicated_memory: {remedy}")
+        yield Problem(
+            f"only {list_share:.1%} of the item lists' entries fit: raise serving.replicated_memory if it is set, "
+            f"or else {remedy}"
+        )
 
 
 def _check_builds(state: ClusterState) -> Iterator[Problem]:
