@@ -103,4 +103,5 @@ Not built: more tasks than threads, which would exceed `task_memory`, and one co
 
 ## Open
 
+[The steady-state build](../../measurements/build/steady-state-build.md) has runs on fast links and an idle machine.
 The run on 48 machines has not been repeated. There the network's tunnel takes the workers' own cores, so bytes and CPU per byte will count more than here.

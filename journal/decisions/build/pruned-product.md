@@ -28,3 +28,5 @@ each row has its own baseline. All outputs were compared. The steady-state build
 - **Wrong guess:** that few terms belong to sources with over 100,000 of them. Not pruning those gave back most of the gain (9.8 against 6.7).
 - Thresholds of 12 and 24 terms per kept column, and one bucket per term, were within the noise.
 - PageRank's sources have too few terms to be pruned. Its kernel took 5.5 ms per block, against 6.3 before.
+
+[The steady-state build](../../measurements/build/steady-state-build.md) has the times of whole stages.
