@@ -3,6 +3,7 @@
 import json
 import os
 import pickle
+import shutil
 import struct
 import sys
 from datetime import UTC, datetime
@@ -19,6 +20,7 @@ from pyroaring import BitMap64
 from coengage import InvalidInputError
 from coengage.events.read_options import ReadOptions
 from coengage.events.tables import ReadReport, list_sources, read_source
+from coengage.log.imports.access import hash_sample
 from tests.support.event_files import read_pairs, read_rows, write_file
 
 TIME = datetime(2024, 3, 15, 20, tzinfo=UTC)
@@ -85,6 +87,39 @@ def test_deletion_vector_of_a_delta_table_is_applied(tmp_path):
     commit = [{"remove": {"path": file["path"], "dataChange": True}}, {"add": file | {"deletionVector": vector}}]
     write_file(tmp_path / "_delta_log" / f"{1:020}.json", "\n".join(map(json.dumps, commit)))
     assert read_pickled_parts(tmp_path) == EXPECTED
+
+
+def write_delta_table_with_file(location, name, path):
+    """The table is scanned as one part. Its log refers to the file `path` as `name`."""
+    write_deltalake(location, ROWS, configuration={"delta.enableDeletionVectors": "true"})
+    action = {"path": name, "size": path.stat().st_size, "partitionValues": {}, "modificationTime": 1}
+    write_file(location / "_delta_log" / f"{1:020}.json", json.dumps({"add": action | {"dataChange": True}}))
+
+
+@pytest.mark.parametrize("template", ["file://{}", "{}", "../other.parquet", "%2E%2E/other.parquet"])
+def test_delta_table_with_a_file_outside_its_directory_is_refused(tmp_path, template):
+    path = write_parquet(tmp_path / "other.parquet", ROWS)
+    write_delta_table_with_file(tmp_path / "table", template.format(path), path)
+    with pytest.raises(InvalidInputError, match="outside its directory"):
+        read_rows(tmp_path / "table")
+
+
+def test_sample_hash_of_a_delta_table_covers_exactly_the_files_of_its_version(tmp_path):
+    write_delta_table_with_file(tmp_path, "rows", path := write_parquet(tmp_path / "rows", ROWS))
+    (part,) = list_sources(tmp_path, ReadOptions())
+    sample_hash = hash_sample(part)
+    write_parquet(tmp_path / "uncommitted.parquet")
+    assert hash_sample(part) == sample_hash
+    write_parquet(path)
+    assert hash_sample(part) != sample_hash
+
+
+@pytest.mark.parametrize("scheme", ["file:", "file://"], ids=["Hadoop", "PyIceberg"])
+def test_local_iceberg_table_has_a_sample_hash(tmp_path, scheme):
+    create_iceberg_table(f"{scheme}{tmp_path}", partition_name=None)
+    (part,) = list_sources(tmp_path / "lake/events", ReadOptions())
+    (file,) = list_sources(shutil.copy(next(tmp_path.rglob("*.parquet")), tmp_path), ReadOptions())
+    assert hash_sample(part) == hash_sample(file)
 
 
 @pytest.mark.parametrize("is_object_storage", ["false", "true"])

@@ -51,7 +51,7 @@ class Importer:
         paths = list(map(str, paths or [self.directory]))
         if access_digest is None:
             access_digest = compute_access_digest(
-                hash_sample(source.path) for source in list_stored_inputs(paths, ReadOptions())
+                hash_sample(source) for source in list_stored_inputs(paths, ReadOptions())
             )
         request = ImportRequest(paths, ImportOptions(**options), access_digest)
         return (await start_job(self.log.etcd, JobInput(request, tuple(self.log.config.events.weights)))).import_id

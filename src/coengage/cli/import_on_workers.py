@@ -37,7 +37,7 @@ def start_import(client: Client, paths: Sequence[str], options: ReadOptions) -> 
     if not is_on_s3(paths):
         with warnings.catch_warnings(action="ignore"):  # The workers report the same ones.
             sources = list_stored_inputs([path for path in paths if not S3_URL.fullmatch(path)], options)
-        request["access_digest"] = compute_access_digest(hash_sample(source.path) for source in sources)
+        request["access_digest"] = compute_access_digest(hash_sample(source) for source in sources)
     return _send_request(client, "POST", "/v1/imports", request)
 
 

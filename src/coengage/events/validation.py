@@ -26,7 +26,6 @@ from coengage.events.timestamps import convert_timestamps
 
 _VIEW_TYPES = (pa.string_view(), pa.binary_view())
 _TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), *_VIEW_TYPES)
-_EVENT_TYPE_TYPE = EVENT_SCHEMA.field("event_type").type
 _INTEGER_ID_RANGE = range(-(2**63), 2**64)
 _INVALID_LENGTH = f"expected 1 to {MAX_ID_BYTES} UTF-8 bytes"
 _NUMBER_PATTERN = r"^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?$"

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 from collections.abc import Iterator
 from urllib.parse import parse_qsl, unquote
 
@@ -15,6 +16,8 @@ from pyarrow import fs
 from coengage.core.errors import InvalidInputError
 from coengage.events.readers.base import CHUNK_ROWS
 from coengage.events.readers.input_file import TablePart
+
+_EXTERNAL_PATH = re.compile(r"^(/|[\w+.-]+:)|(^|/)\.\.(/|$)")  # An absolute path, a URL, or a path with `..`.
 
 
 @contextlib.contextmanager
@@ -38,11 +41,15 @@ def list_delta_parts(filesystem: fs.FileSystem, root: str, query: str) -> list[T
         schema, partition_names = pa.schema(table.schema().to_arrow()), table.metadata().partition_columns
         actions = pa.table(table.get_add_actions()).select(["path", "size_bytes"]).to_pydict()
         sizes = dict(zip(map(unquote, actions["path"]), actions["size_bytes"], strict=True))
+        for path in filter(_EXTERNAL_PATH.search, sizes):  # deltalake would read a local file for a table on S3.
+            cause = f"the Delta Lake table names the file {path!r:.300} outside its directory, as a shallow clone does"
+            raise InvalidInputError(f"{cause}; make a deep clone, or export the table to Parquet")
         try:
             dataset = table.to_pyarrow_dataset(filesystem=fs.SubTreeFileSystem(root, filesystem))
         except DeltaProtocolError:
             scan_table = functools.partial(_scan_table, uri, table.version(), options)
-            return [TablePart(root, sum(sizes.values()), str(table.version()), schema, partition_names, scan_table)]
+            size, data_paths = sum(sizes.values()), [f"{root}/{path}" for path in sizes]
+            return [TablePart(root, size, str(table.version()), schema, partition_names, scan_table, data_paths)]
     fragments = sorted(dataset.get_fragments(), key=lambda fragment: fragment.path)
     return [
         TablePart(

@@ -66,7 +66,7 @@ def list_iceberg_parts(filesystem: fs.FileSystem, metadata_path: str) -> list[Ta
     )  # Each part has it.
     return [
         TablePart(
-            task.file.file_path,
+            io.parse_location(task.file.file_path)[2],
             task.file.file_size_in_bytes,
             str(sorted(file.file_path for file in task.delete_files)),
             arrow_schema,

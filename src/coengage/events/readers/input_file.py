@@ -52,6 +52,10 @@ class StoredInput:
     def get_fingerprint(self) -> bytes:
         return hashlib.sha256(repr((self.path, self.size, self.revision)).encode()).digest()
 
+    def get_data_paths(self) -> Sequence[str]:
+        """Return the files that hold the rows."""
+        return [self.path]
+
     def update_position(self) -> None:
         """Set `position`, if the reader doesn't."""
 
@@ -66,6 +70,10 @@ class TablePart(StoredInput):
     schema: pa.Schema
     partition_names: Sequence[str]
     read_columns: Callable[[list[str]], Iterable[pa.RecordBatch]]
+    data_paths: Sequence[str] | None = None  # Only of a whole table, whose `path` is its directory.
+
+    def get_data_paths(self) -> Sequence[str]:
+        return [self.path] if self.data_paths is None else self.data_paths
 
     def parse_partitions(self, has_working_directory: bool = True) -> dict[str, str | None]:
         """The values are in the rows, not in the path."""

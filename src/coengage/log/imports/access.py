@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from coengage.core.errors import InvalidInputError
+from coengage.events.readers.input_file import StoredInput
 from coengage.events.readers.paths import S3_URL
 
 _SAMPLE_BYTES = 64 << 10
@@ -30,12 +31,13 @@ def check_paths(paths: Sequence[str], archive: str) -> None:
             )
 
 
-def hash_sample(location: str) -> bytes:
-    """Return the hash of a local file's start. A table that is read as one part has that of all its files."""
-    if (path := Path(location.removeprefix("file://"))).is_dir():
-        return compute_access_digest(hash_sample(str(child)) for child in path.rglob("*.parquet")).encode()
-    with path.open("rb") as file:
-        return hashlib.sha256(file.read(_SAMPLE_BYTES)).digest()
+def hash_sample(source: StoredInput) -> bytes:
+    """Return a hash of the start of each local file of `source`."""
+    digest = hashlib.sha256()
+    for path in sorted(source.get_data_paths()):
+        with Path(path).open("rb") as file:
+            digest.update(file.read(_SAMPLE_BYTES))
+    return digest.digest()
 
 
 def compute_access_digest(sample_hashes: Iterable[bytes]) -> str:

@@ -38,7 +38,7 @@ def list_import_files(request: ImportRequest) -> list[ListedFile]:
     else:
         with contextlib.suppress(InvalidInputError, OSError):  # It could describe a file that the caller can't read.
             sources = list_stored_inputs(request.paths, options)
-            files = [describe_file(source, hash_sample(source.path)) for source in sources]
+            files = [describe_file(source, hash_sample(source)) for source in sources]
         if not files or compute_access_digest(file.sample_hash for file in files) != request.access_digest:
             raise UnavailableError(f"it does not see the same files as the command: {_MOUNT_ADVICE}")
     return list({file.key: file for file in files}.values())
@@ -49,6 +49,6 @@ def read_import_files(request: ConversionRequest, sources: list[StoredInput], re
     options = create_read_options(request.options)
     for file in request.files:
         sources.append(source := pickle.loads(file.pickled_source))
-        if file.sample_hash and hash_sample(source.path) != file.sample_hash:
+        if file.sample_hash and hash_sample(source) != file.sample_hash:
             raise UnavailableError(f"{source.path} is not the file that the command has read: {_MOUNT_ADVICE}")
         yield from read_source(source, options, request.event_types, UNKNOWN_TIMESTAMP, report)
