@@ -11,7 +11,7 @@ demo: install
 
 # Many tests start a cluster, so each pytest process gets four cores.
 test: install
-	.venv/bin/pytest --dist loadfile --numprocesses $$(( ($$(nproc) + 3) / 4 ))
+	.venv/bin/pytest --dist loadfile --no-loadscope-reorder --numprocesses $$(( ($$(nproc) + 3) / 4 ))
 
 check: lint
 	.venv/bin/pytest --numprocesses auto --maxprocesses 8 --ignore tests/retrieval/test_bounds.py \

@@ -17,3 +17,8 @@ settings.register_profile(
     "seeded", derandomize=True, deadline=None, max_examples=50, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("seeded")
+
+
+def pytest_collection_modifyitems(items):
+    """Start the longest test first, so that it doesn't run alone at the end."""
+    items.sort(key=lambda item: item.path.name != "test_bounds.py")
