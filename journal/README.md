@@ -40,6 +40,7 @@ and link its successor from its first paragraph.
 - [Tuning on our own traffic](decisions/ranking/feedback-loop.md)
 - [Dislikes, carts, `repeat` and `fresh`](decisions/ranking/feedback-sources.md)
 - [Filters](decisions/ranking/filters.md)
+- [The cost of filters and limits that can't fill a response](decisions/ranking/filter-cost.md)
 - [Item attributes in the log](decisions/ranking/item-attributes.md)
 - [Tuning a large log](decisions/ranking/large-log-tuning.md)
 - [Learned fusion](decisions/ranking/learned-fusion.md)

@@ -27,3 +27,33 @@ A country with 1B items would send them all to one task. So the reply has a quot
 
 Two failures must not stop publication. If the workers can't read the records, the version has no columns, and servers replay the log as before.
 If the columns exceed half of a version's memory, the last two stages run again without the values of the largest attributes.
+
+## Results
+
+`benchmarks.filters --steps 0` with 100 categories, 20,000 sellers and 5 to 15 draws of 20 countries per item, on a graph of 1.38M items. Times are CPU seconds
+on a busy machine, of alternating runs. A load includes the validation, but not the download, and a replay neither fetches nor decodes the log.
+
+| | 1.38M items: 0.5.1 | Now | 10M items, 8.6M without events: 0.5.1 | Now |
+| --- | --: | --: | --: | --: |
+| A server's load | 4.5, 3.8, 3.9 | 0.9, 0.3, 1.1 | 32.8, 31.8 | 3.2 |
+| Bytes per item in files | | 14.7 | | 17.9 |
+| Bytes per item in the live state | 43.6 | 21.3 | 54.2 | 35.9 |
+| The build | | 9.1 to 10.0 | | 60 |
+| All records after the cut: seconds; live bytes per item (one run) | | 5.3; 60.7 | | 48.2; 57.1 |
+
+The codes take 42 bits per item, instead of 96. With 1.38M items, every item is still a member of its category and its seller, at 4 bytes each.
+The live state has 28 MB for the 1M popular items, whatever the catalog's size, and else mostly the IDs of items without events. These are also in the files,
+so **a catalog that is mostly without events saves time, but no memory.** By the format, 2B items take 10.5 GB for those codes and 1.3 GB for the sellers' members,
+where the cells took 24 GB. That size was not run.
+
+Changes after the cut became 1.2 to 1.5 times as expensive, probably because each reads the built cell and looks up the popular rank without a prefetch.
+
+With a `task_memory` of 256 MiB and 32 partitions, a task's resident memory grew by at most 86 MiB for 6M items with two attributes, and by 148 MiB
+for 1.5M items with 36 values each. The five stages took 1.0 µs per record of one value: 36% in `attribute-records`, 46% in `attribute-items`, 10% in `attribute-cells`
+and 8% in the other two. Two attributes of 2B items would so add about 70 CPU-minutes to a build, once, instead of 34 to each load of each server.
+
+## Open
+
+- Every build reads all records again. Stored columns could be updated, as the aggregates are.
+- A `Recommender` has no columns, because it keeps its records for `get_item` and `save`, and has no later build.
+- A load adds the registered IDs on one thread.

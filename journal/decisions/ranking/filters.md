@@ -1,7 +1,8 @@
 # Filters
 
 Filtering 1,000 candidates by category afterwards left 20 items in 5% of cases. Filters must be exact while attributes change,
-fill a response for a narrow value, and cost nothing when unused.
+fill a response for a narrow value, and cost nothing when unused. [Columns from the build](../memory/attribute-columns.md) have since replaced the layout,
+and [the fill](filter-cost.md) has become cheaper.
 
 ## Layout
 
