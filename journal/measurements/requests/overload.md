@@ -40,6 +40,21 @@ After a pause of 0.3 s at half load, 0.5.1 had no goodput for the remaining 6.7 
 The run showed two faults. Accepted requests took about as long as the hedge delay, so many were answered twice. And at half load the p99 was
 often 35 ms, because the batch interval had reached 16 ms: with the third client, up to 2.5% of the requests then failed without any overload.
 
+## The current design (f11a0ef)
+
+Its queues hold 10 ms while they shed, batches follow the new rule for the interval, and connections get a twentieth of the time. It ran only on
+**a machine with a load of about 28 on 32 cores,** so these figures don't compare with those above. The capacity was 49,400. The cells omit the overload's first
+second, whose p99 is in parentheses. All are for routing clients without TLS.
+
+| Client | 1.5 times | 10 times | At half load, 1 to 3 s afterward |
+| --- | --- | --- | --- |
+| Fixed pool | 1.04, 31 (39) | 0.88, 39 (51) | 13 and 37 ms, none failed |
+| Timeouts | 0.99, 30 (30) | 0.73, 35 (67) | 33 and 31 ms, none failed |
+| Retries and hedges | 0.81, 55 (79) | 0.69, 79 (92) | 65 ms twice, and 7% failed |
+
+So clients that retry and hedge without a budget still miss the aims of 80% and 50 ms, and had not recovered after 3 s. We have not separated the machine's
+share in that. At a load of 75 to 89, routing clients had a goodput of 0.93 to 0.97 and plain ones 0.49 to 1.09, with a p99 of 85 to 194 ms.
+
 ## One of four replicas five times slower
 
 The replica's request process is stopped for 8 ms in every 10. The cells have the p99 in ms before, and from 1 s after that began.
