@@ -61,6 +61,18 @@ average of 40 to 55 on 32 cores, 2 workers of 2 threads, and three runs each:
 Those CPU times puzzled us until we saw that the first build starts after 2 s without a commit, and shares the workers. One small file
 gains nothing: a single thread reads it, and the command, the controller and the worker each add a start or a poll.
 
+On a quiet machine of 32 cores, 321M events with integer IDs, in a directory, on 4 workers of 4 threads. The limit is 7.5 s: 375 ns per
+event on 16 cores. A third run, with UUIDs, exceeded the 45 s that we allowed for it and its data, so it has no figures.
+
+| Run | Command | 50%, 90% and all bundles committed | Workers' CPU per event | Threads' time on the CPU |
+| --- | --- | --- | --- | --- |
+| Beside the start of the first build | 20.7 s | 13.5, 19.8, 20.2 s | 739 ns | 72% |
+| Alone | 17.9 s | 11.6, 16.0, 17.6 s | 589 ns | 66% |
+
+The controller, the storage nodes and etcd together took 12 to 15 ns per event. The tail is short. We didn't split the threads' other third:
+it has the start, each segment's fsync and read-back, waits for the GIL, and the last of about 3.4 tasks per thread. Separate machines
+and AWS's S3 were not measured. With MinIO for both the files and the archive, 48M events took 10.5 and 10.9 s on 4 threads of the busy machine.
+
 ## The ordinary import
 
 **The server's allocator.** Release 0.5.1 set an mmap threshold of 1 MiB, so every batch faulted its buffers in again. With 32 MiB,
@@ -74,3 +86,6 @@ ends before the next is planned, so a round has about four runs. Commit a7f007fc
 
 **Threads within a merge.** A shorter merge shortens the round, and needs no registration. Up to 4 threads now take a merge's 16 ranges of
 slots. On the busy machine, a merge took 2.9, 4.3 and 4.0 s instead of 4.5, 5.8 and 7.4, and a storage process up to 1,143 MiB instead of 681.
+On the quiet one, with 110M events in alternating runs, the merged rate was 4.6M, 4.7M and 4.4M events/s against 3.9M, 4.7M and 3.8M. The
+median is 19% higher, but within the range before. Still only a few cores are busy. Untried: planning merges without rounds, and several
+writing processes in the benchmark, whose one process may be the limit.
