@@ -271,6 +271,13 @@ async def test_status_has_the_columns_and_the_skipped_rows(importer):
     assert status.columns == [{"user_id": "who", "item_id": "item_id"}]
 
 
+async def test_repeated_import_saves_the_skipped_rows_of_an_added_event_type(log, importer):
+    (importer.directory / "events.csv").write_text("user_id,item_id,event_type\n1,2,click\n3,4,swipe\n")
+    assert (await importer.run_import(skip_invalid_rows=True)).accepted == 1
+    assert (await importer.run_import(skip_invalid_rows=True)).repeated_file_count == 1
+    assert (await importer.run_import(skip_invalid_rows=True, event_types=("click", "swipe"))).accepted == 2
+
+
 @pytest.mark.parametrize("name", ["secret.csv", "absent.csv"])
 async def test_caller_learns_nothing_about_a_file_that_it_cannot_read(importer, monkeypatch, name):
     monkeypatch.setattr(worker_pool, "RETRY_DELAYS", (0.01,))

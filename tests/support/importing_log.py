@@ -47,14 +47,15 @@ class Importer:
         await self.archiver.maintain_archive(await read_catalog(self.log.etcd), self.log.addresses, ALL_OFFSETS)
         assert self.archiver.last_error is None
 
-    async def start_import(self, *paths, access_digest=None, **options):
+    async def start_import(self, *paths, access_digest=None, event_types=None, **options):
         paths = list(map(str, paths or [self.directory]))
         if access_digest is None:
             access_digest = compute_access_digest(
                 hash_sample(source) for source in list_stored_inputs(paths, ReadOptions())
             )
         request = ImportRequest(paths, ImportOptions(**options), access_digest)
-        return (await start_job(self.log.etcd, JobInput(request, tuple(self.log.config.events.weights)))).import_id
+        event_types = event_types or tuple(self.log.config.events.weights)
+        return (await start_job(self.log.etcd, JobInput(request, event_types))).import_id
 
     async def wait_for_status(self, import_id, predicate=lambda status: status.has_ended):
         async def read_status():

@@ -166,7 +166,7 @@ class _ImportRun:
             await self._update_status(error=self._workers.waiting_cause)
 
     async def _import_files(self) -> None:
-        listing = await self._workers.run_task(LISTING_PATH, self._input.request)
+        listing = await self._workers.run_task(LISTING_PATH, self._input)
         job_offset, now_ms = self._job.status.first_offset, (await self._clock.read_time()).latest_ms
         saved_offsets = await read_saved_offsets(self._config, self._etcd, job_offset, now_ms)
         offsets = [saved_offsets[file.key] for file in listing.files if file.key in saved_offsets]

@@ -14,7 +14,7 @@ from coengage.events.readers.input_file import StoredInput
 from coengage.events.schema import UNKNOWN_TIMESTAMP
 from coengage.events.tables import ReadReport, list_sources, read_source
 from coengage.log.imports.access import compute_access_digest, hash_sample, is_on_s3
-from coengage.log.imports.jobs import ImportRequest, create_read_options
+from coengage.log.imports.jobs import JobInput, create_read_options
 from coengage.log.imports.messages import FILE_KEY_SIZE, ConversionRequest, ListedFile
 
 _MOUNT_ADVICE = "every worker must mount the directory at the same path, and the files must not change"
@@ -24,15 +24,18 @@ def list_stored_inputs(paths: list[str], options: ReadOptions) -> list[StoredInp
     return [source for source in list_sources(paths, options) if isinstance(source, StoredInput)]
 
 
-def list_import_files(request: ImportRequest) -> list[ListedFile]:
+def list_import_files(job_input: JobInput) -> list[ListedFile]:
     """Return each file once."""
 
     def describe_file(source: StoredInput, sample_hash: bytes = b"") -> ListedFile:
-        identity = source.get_fingerprint() + msgspec.json.encode(request.options, order="deterministic")
-        key = hashlib.blake2b(identity, digest_size=FILE_KEY_SIZE).digest()
+        key = hashlib.blake2b(source.get_fingerprint() + settings, digest_size=FILE_KEY_SIZE).digest()
         return ListedFile(key, source.size, sample_hash, pickle.dumps(source))
 
+    request = job_input.request
     options, files = create_read_options(request.options), []
+    # The event types decide which rows are skipped. Without skipping, every row of a saved file was valid.
+    event_types = sorted(job_input.event_types) if options.skip_invalid_rows else None
+    settings = msgspec.json.encode((request.options, event_types), order="deterministic")
     if is_on_s3(request.paths):
         files = list(map(describe_file, list_stored_inputs(request.paths, options)))
     else:

@@ -23,7 +23,7 @@ from coengage.log.archive.store import Archive
 from coengage.log.format.tombstones import Tombstones
 from coengage.log.imports.conversion import encode_segments
 from coengage.log.imports.inputs import list_import_files, read_import_files
-from coengage.log.imports.jobs import ImportRequest
+from coengage.log.imports.jobs import JobInput
 from coengage.log.imports.messages import CONVERSION_PATH, LISTING_PATH, ConversionRequest, TaskResult
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.metadata.catalog import read_catalog
@@ -73,7 +73,7 @@ class ImportService:
         _redirect_warnings()
         list_files, convert_files = (functools.partial(_run_task, task) for task in (self._list, self._convert))
         return [
-            create_long_route(LISTING_PATH, ImportRequest, list_files),
+            create_long_route(LISTING_PATH, JobInput, list_files),
             create_long_route(CONVERSION_PATH, ConversionRequest, convert_files, self._get_percentage),
         ]
 
@@ -85,8 +85,8 @@ class ImportService:
         context = contextvars.copy_context()
         return asyncio.wrap_future(self._threads.submit(context.run, function, *arguments))
 
-    async def _list(self, request: ImportRequest, result: TaskResult) -> None:
-        result.files = await self._run_in_thread(list_import_files, request)
+    async def _list(self, job_input: JobInput, result: TaskResult) -> None:
+        result.files = await self._run_in_thread(list_import_files, job_input)
 
     async def _load_tombstones(self) -> Tombstones:
         catalog = await read_catalog(self._etcd, self._tombstone_revision)
