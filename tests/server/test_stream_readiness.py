@@ -2,10 +2,9 @@
 
 import asyncio
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
-from tests.server.test_full_state_blocks_next_graph import host  # noqa: F401
-
+from coengage.config.serving import ServingConfig
 from coengage.roles.server.feed.activity_streams import ActivityStream
 from coengage.roles.server.versions import version_loader
 from tests.server.test_live_feed import cluster  # noqa: F401
@@ -45,11 +44,16 @@ async def test_resumed_stream_is_not_unreachable_before_its_first_attempt(cluste
     assert receiver.feed.has_late_stream(MAX_LAG)
 
 
-async def test_peer_that_has_not_started_its_replay_is_reachable(cluster, host, monkeypatch):  # noqa: F811
+async def test_peer_that_has_not_started_its_replay_is_reachable(cluster, monkeypatch):  # noqa: F811
     """Servers read at different times that all shards are mapped. Responses have the flag until the stream arrives."""
     sender = await cluster.start_server(1)
     sender.feed.pause()
     monkeypatch.setattr(version_loader, "LiveFeed", lambda *_: sender.feed)
+    monkeypatch.setattr(version_loader, "open_version", AsyncMock())
+    monkeypatch.setattr(version_loader, "estimate_version_bytes", Mock())
+    monkeypatch.setattr(version_loader, "LoadedVersion", lambda files, _: Mock(manifest=files.manifest))
+    tailer = AsyncMock(subscribe=Mock())
+    host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, Mock(tasks=asyncio), Mock(), Mock())
     await host.load(1, Mock(shard_count=2), 1, Path("image"))
     receiver = await cluster.start_server(0)
     await receiver.apply_log([], 1)
