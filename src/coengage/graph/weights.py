@@ -40,7 +40,7 @@ class LogSummary(NamedTuple):
 
 
 class ItemStatistics(NamedTuple):
-    """Sums over an item's engagers. All fields after `strengths` are decayed to one reference time.
+    """Sums over an item's engagers. All fields after `seed_rates` are decayed to one reference time.
 
     The `paired_` fields cover only the engagers who have another item.
     """
@@ -48,9 +48,7 @@ class ItemStatistics(NamedTuple):
     degrees: NDArray[np.uint32]
     paired_degrees: NDArray[np.uint32]
     seed_rates: NDArray[np.float32]  # Estimates how often the item is a seed. Its total is that of `degrees`.
-    strengths: NDArray[np.float32]
     decayed_degrees: NDArray[np.float32]
-    decayed_strengths: NDArray[np.float32]
     popularity: NDArray[np.float32]
     paired_popularity: NDArray[np.float32]
 
@@ -101,7 +99,7 @@ def sum_item_statistics(
 ) -> ItemStatistics:
     """Combine the `terms` of each item. `decay` converts each term to the reference time."""
     degrees, weights = np.stack(terms[:2]), np.stack(terms[2:])
-    weights[2:] *= decay
+    weights[1:] *= decay
     return ItemStatistics(*sum_by_index(items, degrees, item_count), *sum_by_index(items, weights, item_count))
 
 
@@ -109,18 +107,10 @@ def compute_item_statistics(
     histories: Histories, newest_time: int, ranking: RankingConfig, item_count: int = 0
 ) -> ItemStatistics:
     is_paired = repeat_weights(np.diff(histories.offsets) > 1, histories.offsets)
-    ones, strengths = np.ones_like(is_paired), histories.strengths
+    ones = np.ones_like(is_paired)
     popularity = compute_popularity_terms(histories, ones)
     counts = ones.astype(np.uint32), is_paired.astype(np.uint32)
-    terms = ItemStatistics(
-        *counts,
-        _compute_seed_rates(histories.timestamps),
-        strengths,
-        ones,
-        strengths,
-        popularity,
-        popularity * is_paired,
-    )
+    terms = ItemStatistics(*counts, _compute_seed_rates(histories.timestamps), ones, popularity, popularity * is_paired)
     decay = compute_decay(histories.timestamps, newest_time, ranking)
     return sum_item_statistics(histories.items, terms, decay, item_count)
 
