@@ -1,4 +1,4 @@
-"""Returns a server's freed memory to the system."""
+"""The settings of malloc on servers and workers, and the return of freed memory to the system."""
 
 import asyncio
 import ctypes
@@ -7,7 +7,8 @@ from typing import NoReturn
 
 _TRIM_INTERVAL = 5.0
 _LIBC = ctypes.CDLL(None)
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # From <malloc.h>.
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -3, -4, -8  # From <malloc.h>.
+_MIN_RETAINING_TASK_MEMORY, _WORKER_MMAP_THRESHOLD = 1 << 30, 256 << 10
 
 
 def configure_allocators() -> None:
@@ -19,6 +20,19 @@ def configure_allocators() -> None:
     _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 << 20)  # Above an import's batch, whose buffers would fault in again.
     _LIBC.mallopt(_M_TRIM_THRESHOLD, 128 << 20)
     _LIBC.mallopt(_M_ARENA_MAX, 1)  # `malloc_trim` frees the end of no other arena.
+
+
+def configure_worker_heap(task_memory: int) -> None:
+    """Make malloc reuse large blocks, since page faults on new mappings cost a tenth of a build's CPU time.
+
+    The heap's fragments would exceed a small `task_memory`, so freed blocks are then unmapped.
+    """
+    _LIBC.mallopt(_M_ARENA_MAX, 1)
+    if task_memory >= _MIN_RETAINING_TASK_MEMORY:
+        _LIBC.mallopt(_M_MMAP_MAX, 0)
+        _LIBC.mallopt(_M_TRIM_THRESHOLD, -1)
+    else:
+        _LIBC.mallopt(_M_MMAP_THRESHOLD, _WORKER_MMAP_THRESHOLD)
 
 
 async def trim_heap() -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -18,6 +17,7 @@ from coengage.build.executors.file_exchange import FileExchange
 from coengage.build.executors.remote_store import compute_cache_limit
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.heap import configure_worker_heap, trim_heap
 from coengage.core.resources import read_core_count, read_memory_limit
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
@@ -37,9 +37,6 @@ _POLL_INTERVAL = 1.0
 _CONNECT_TIMEOUT = 10.0
 _DISK_STALL_TIMEOUT = 4.0
 _IDLE_POLLS_BEFORE_TRIM = 30
-_LIBC = ctypes.CDLL(None)
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -3, -4, -8  # From <malloc.h>.
-_MIN_RETAINING_TASK_MEMORY, _MMAP_THRESHOLD = 1 << 30, 256 << 10
 
 logger = structlog.get_logger(__name__)
 
@@ -92,7 +89,7 @@ async def _run_worker(worker: Worker) -> None:
         await asyncio.sleep(_POLL_INTERVAL)
         idle_poll_count = 0 if worker.state.executing_count else idle_poll_count + 1
         if idle_poll_count == _IDLE_POLLS_BEFORE_TRIM:
-            await asyncio.to_thread(_LIBC.malloc_trim, 0)
+            await trim_heap()
 
 
 async def _serve_scheduler(
@@ -133,14 +130,7 @@ async def _serve_schedulers(
 
 
 def _configure_allocators(task_memory: int) -> None:
-    """Make malloc reuse large blocks, since page faults on new mappings cost a tenth of a build's CPU time.
-
-    The heap's fragments would exceed a small `task_memory`, so freed blocks are then unmapped.
-    """
-    is_retaining = task_memory >= _MIN_RETAINING_TASK_MEMORY
-    options = {_M_MMAP_MAX: 0, _M_TRIM_THRESHOLD: -1} if is_retaining else {_M_MMAP_THRESHOLD: _MMAP_THRESHOLD}
-    for parameter, value in {_M_ARENA_MAX: 1, **options}.items():
-        _LIBC.mallopt(parameter, value)
+    configure_worker_heap(task_memory)
     pa.set_memory_pool(pa.system_memory_pool())
 
 
