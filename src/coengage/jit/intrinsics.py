@@ -79,7 +79,6 @@ def _emit_copy(builder: Any, target: Any, source: Any, size: Any) -> None:
 
 
 load_u8, store_u8 = _define_integer_access(8)
-load_u16, _ = _define_integer_access(16)
 load_u32, _ = _define_integer_access(32)
 load_i64, store_i64 = _define_integer_access(64)
 prefetch = define_intrinsic(types.void(types.int64), _emit_prefetch)

@@ -8,8 +8,6 @@ from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt32
 
 
 class Graph(Struct):
-    shard: int
-    shard_count: int
     item_ids: Table
     user_ids: Table
     item_lists: Table
@@ -21,10 +19,8 @@ class Graph(Struct):
     empty_row: Bytes  # A list or a history without entries.
 
 
-def create_graph(files: ShardFiles, shard: int, shard_count: int) -> Graph:
+def create_graph(files: ShardFiles) -> Graph:
     return Graph(
-        shard=shard,
-        shard_count=shard_count,
         popular_items=Array(UInt32, files.common["popular_items"]),
         popular_weights=Array(Float32, files.common["popular_weights"]),
         empty_row=allocate_array(UInt8, 2 * ROW_PADDING),

@@ -44,7 +44,7 @@ class Shard:
         """Processes share the live state by passing the same, initially empty `live_path` and the same options."""
         self.manifest, self.number = manifest, number
         self.files = ShardFiles(manifest, number, files_path)
-        self.graph = create_graph(self.files, number, manifest.shard_count)
+        self.graph = create_graph(self.files)
         self.live, self._live_regions = map_live_state(self.files, number, live_path, pool_window, live_bytes)
         self.output = map_huge_pages(_OUTPUT_CAPACITY)
         self.output_bytes: Bytes = Array(UInt8, self.output)
