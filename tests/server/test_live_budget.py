@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
+from coengage.core.manifest import VersionMemory
 from coengage.live.version_size import estimate_version_bytes
 from coengage.log.tail.tailer import LogChunk
 from coengage.publication.records import BuildStatus
@@ -120,6 +121,16 @@ async def test_changed_attribute_values_request_a_build_before_they_fill_their_a
         items = {f"item-{index}": {"offer": [f"{offset}-{index:0240}"]} for index in range(1000)}
         await server.apply_log([LogChunk(attributes=create_attributes(items))], offset := offset + 1)
         assert not server.loaded.local_shard.live.attributes.totals.incomplete_attributes
+
+
+@pytest.mark.parametrize("attribute_offset", [0, 1])
+async def test_attributes_request_no_build_if_the_last_one_could_not_hold_them(cluster, attribute_offset):
+    fields = {"log_offset": 1, "attribute_offset": attribute_offset, "memory": VersionMemory(0, 0, 0, None)}
+    cluster.manifest, cluster.live_bytes = cluster.manifest.model_copy(update=fields), MIB
+    server = await cluster.start_server(1)
+    items = {f"item-{index}": {"offer": [f"{index:0240}"]} for index in range(2000)}
+    await server.apply_log([LogChunk(attributes=create_attributes(items))], 2)
+    assert await requests_build(server) == bool(attribute_offset)
 
 
 async def test_activity_log_shrinks_to_its_share_and_counts_once_a_build_would_free_it(cluster):

@@ -42,13 +42,17 @@ class LiveBudget:
 
     def get_freeable_bytes(self) -> int:
         """Return the bytes that the next build frees: events, changes of attributes and unhidden IDs."""
-        attribute_bytes = self._live.attributes.terms.arena.usage.size
-        return self.get_event_bytes() + attribute_bytes + max(self._live.items.totals.unhidden_bytes, 0)
+        return self.get_event_bytes() + self._get_attribute_bytes() + max(self._live.items.totals.unhidden_bytes, 0)
+
+    def _get_attribute_bytes(self) -> int:
+        """Return 0 if the version's build could not hold the attribute records, because the next probably can't."""
+        manifest = self._loaded.manifest
+        lacks_records = manifest.memory is not None and manifest.attribute_offset < manifest.log_offset
+        return 0 if lacks_records else self._live.attributes.terms.arena.usage.size
 
     def needs_build(self) -> bool:
         """Return whether a build would free half of the event limit, or of the attributes' arena."""
-        arena = self._live.attributes.terms.arena
-        if 2 * arena.usage.size >= len(arena.data):
+        if 2 * self._get_attribute_bytes() >= len(self._live.attributes.terms.arena.data):
             return True
         min_bytes = _MIN_FREED_SHARE * min(self._live_memory, self._loaded.live_bytes)
         return self.get_freeable_bytes() >= max(self.get_event_limit() / 2, min_bytes)
