@@ -138,6 +138,11 @@ def generate_filter(generator):
 @settings(max_examples=6, phases=[Phase.generate])
 @given(seed=st.integers(0, 1000), ranking=RANKINGS, event_count=st.sampled_from([300, 0]))
 @example(seed=1, ranking=RankingConfig(fusion=create_random_network(0), entry_budget=256), event_count=1000)
+@example(  # A request has no entry of the item lists, and an item is twice in the trending source.
+    seed=539,
+    ranking=RankingConfig(fusion=create_random_network(0), entry_budget=4096, item_queue_weight=5, popular_weight=20),
+    event_count=300,
+)
 def test_filtered_responses_match_reference_while_attributes_change(tmp_path_factory, seed, ranking, event_count):
     graph, directory, generator = generate_graph(seed), tmp_path_factory.mktemp("graph"), random.Random(seed)
     manifest = write_graph(graph, directory, 1 + seed % 2, ranking=ranking)

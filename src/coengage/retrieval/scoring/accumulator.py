@@ -115,8 +115,6 @@ def normalize_values(accumulator: Accumulator, start: int, share: float, min_tot
 def label_entries(accumulator: Accumulator, start: int, source_bit: int) -> None:
     """Attribute the entries from `start` on to a source."""
     fill_array(accumulator.sources[start : accumulator.end], source_bit)
-    if start == 1:
-        accumulator.first_source_end = accumulator.end
 
 
 @compile_helper

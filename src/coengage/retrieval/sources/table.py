@@ -58,6 +58,7 @@ def _append_source(kernels: _Kernels, source: ModuleType) -> _Kernels:
             remove_mismatches(context, request, entries.start)
             label_entries(context.accumulator, entries.start, bit)
         entries.end = context.accumulator.end
+        context.accumulator.first_source_end = context.source_ranges[0].end
 
     return compile_inline(sum_weights), compile_inline(plan_all), compile_inline(stage_all)
 
