@@ -1,7 +1,7 @@
 """Checks that the flags and refusals, which exempt a response from the other checks, have a cause."""
 
 from tests.faults.checker import READ_KINDS, WRITE_KINDS, RunningMaximum, count_overlaps, get_log_offsets
-from tests.faults.history import get_setting, select_successes
+from tests.faults.history import get_setting, group_by_key, select_successes
 from tests.faults.periods import (
     SERVING_ROLES,
     excuse_stalls,
@@ -12,14 +12,24 @@ from tests.faults.periods import (
     select_faults,
 )
 
-_SINGLE_NODE_FAULTS = ("kill_node", "pause_node", "partition_node", "erase_disk", "restore_old_disk", "corrupt_disk")
+_SINGLE_NODE_FAULTS = (
+    "kill_node",
+    "pause_node",
+    "slow_node",
+    "partition_node",
+    "erase_disk",
+    "restore_old_disk",
+    "corrupt_disk",
+)
 _MAX_FAILOVER_SECONDS = 10  # The library's timeout for reads. It also bounds a gap in ingest.
 _MAX_CUT_SECONDS = 3  # A cut reads the clock before the log, and a client gets an acknowledgement after its commit.
 
 
 def check_availability(history):
     """Without a fault of a storage node or server, every read, write and readiness probe succeeds."""
-    periods, kinds = find_excused_periods(history, SERVING_ROLES), (*READ_KINDS, *WRITE_KINDS, "readiness")
+    periods, kinds = find_excused_periods(history, SERVING_ROLES), (*READ_KINDS, *WRITE_KINDS, "identified_write")
+    if not get_setting(history, "has_swaps"):  # See check_swap_capacity.
+        kinds += ("readiness",)
     outcomes = [
         (operation, operation.result is not None)
         for operation in history
@@ -27,6 +37,17 @@ def check_availability(history):
         and "stale_after" not in operation.error  # See check_staleness.
         and not has_overlap(periods, operation.start, operation.end)
     ]
+    yield from excuse_stalls(history, outcomes)
+
+
+def check_swap_capacity(history):
+    """Without a fault of a storage node or server, at least half of the servers are ready."""
+    periods, probes, outcomes = find_excused_periods(history, SERVING_ROLES), group_by_key(history, "readiness"), []
+    ordered_probes = (sorted(server_probes, key=lambda probe: probe.start) for server_probes in probes.values())
+    for concurrent_probes in zip(*ordered_probes, strict=False):
+        if not any(has_overlap(periods, probe.start, probe.end) for probe in concurrent_probes):
+            ready_count = sum(probe.result is not None for probe in concurrent_probes)
+            outcomes.append((concurrent_probes[0], ready_count >= len(probes) // 2))
     yield from excuse_stalls(history, outcomes)
 
 
@@ -57,8 +78,10 @@ def check_failover(history):
         (name, node_name), *others = (target for target in list_targets(fault) if target[1].startswith(SERVING_ROLES))
         is_redundant = has_replicas or node_name.startswith("storage")
         if is_redundant and name in _SINGLE_NODE_FAULTS and not others and not count_overlaps(fault, faults):
+            # A server also affects the swaps that overlap its return.
+            end_time = fault.end if get_setting(history, "has_swaps") else fault.result["removed_at"]
             for call in calls:
-                if fault.start < call.start < fault.result["removed_at"] and count_overlaps(call, faults) == 1:
+                if fault.start < call.start < end_time and count_overlaps(call, faults) == 1:
                     yield call, call.result is not None and call.end - call.start < _MAX_FAILOVER_SECONDS
 
 

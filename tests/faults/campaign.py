@@ -45,11 +45,14 @@ from tests.faults.process_faults import (
     kill_node,
     overwrite_open_files,
     pause_node,
+    slow_node,
     truncate_open_files,
 )
 from tests.faults.scenario import Step, inject_separately, inject_sequentially, run_scenario
+from tests.faults.swaps import force_swaps, generate_swap_steps, inject_during_swaps
 from tests.faults.verdicts import check_history, list_failures
 from tests.faults.workload import BusyWorkload, RollbackWorkload, Workload, record_workload
+from tests.faults.write_paths import ImportWorkload, WriteIdWorkload
 
 NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 3}
 ROLES = ("storage", "server", "controller", "worker")
@@ -59,10 +62,13 @@ DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness lim
 STORAGE_DURATIONS = (*DURATIONS, 10, 10.5, 11, 27)  # Around the exclusion of an absent node.
 
 
-def create_isolated_deployment(directory, config_name, node_counts=NODE_COUNTS):
+def create_isolated_deployment(directory, config_name, node_counts=NODE_COUNTS, shard_count=None):
     hosts = map(get_host, itertools.count())
     hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in node_counts.items()}
-    deployment = Deployment(directory.resolve(), hosts_by_option, 8400, config_name)
+    settings = CONFIGS[config_name] | {"node": {"threads": 2}}
+    if shard_count:
+        settings["serving"] = settings["serving"] | {"shards": shard_count}
+    deployment = Deployment(directory.resolve(), hosts_by_option, 8400, config_name, settings)
     find_etcd(deployment.config)  # The isolated nodes can't download it.
     isolate_nodes(deployment.nodes)
     return deployment
@@ -99,6 +105,8 @@ def generate_steps(deployment, generator):
             fault, node = faults[0]
             if fault is start_server_alone:  # Another entry in `groups` would change the steps of every seed.
                 yield step._replace(faults=[(start_server_without_controllers, node)])
+            if fault is pause_node:
+                yield step._replace(faults=[(slow_node, node)])
 
 
 def compute_ingest_gaps(history):
@@ -116,11 +124,11 @@ def compute_ingest_gaps(history):
 
 
 def summarize_failover(history):
-    """Summarize the library's reads from each kill or pause of one server until that server has recovered."""
+    """Summarize the library's reads from each kill, pause or slowdown of one server until that server has recovered."""
     faults = [
         fault
         for fault in select_successes(history, "fault")
-        if re.fullmatch(r"(kill|pause)_node server-\d+", fault.key)
+        if re.fullmatch(r"(kill|pause|slow)_node server-\d+", fault.key)
     ]
     latencies = sorted(
         read.result["latency"] if read.result else math.inf
@@ -192,6 +200,11 @@ async def run_until_eof(workload):
 @click.option("--config", "config_name", type=click.Choice(list(CONFIGS)), default="flag", show_default=True)
 @click.option("--busy", "is_busy", is_flag=True, help="Add 2,400 requests/s per server.")
 @click.option("--rollbacks", "has_rollbacks", is_flag=True, help="Roll back three times after each build.")
+@click.option("--write-ids", "has_write_ids", is_flag=True, help="Send live events three times, with a write ID.")
+@click.option("--imports", "has_imports", is_flag=True, help="With --config archive, import batches on the workers.")
+@click.option("--swaps", "has_swaps", is_flag=True, help="Swap each version in by halves, and time the faults by that.")
+@click.option("--servers", "server_count", default=NODE_COUNTS["servers"], show_default=True)
+@click.option("--shards", "shard_count", default=2, show_default=True)
 @click.option("--overlap", "has_overlap", is_flag=True, help="Start each fault while earlier ones last.")
 @click.option("--separate", "is_separate", is_flag=True, help="Without --overlap, leave 8 s after each recovery.")
 @click.option("--optional-check", "optional_names", multiple=True, help="A check for which the faults give no case.")
@@ -208,6 +221,11 @@ def main(
     config_name,
     is_busy,
     has_rollbacks,
+    has_write_ids,
+    has_imports,
+    has_swaps,
+    server_count,
+    shard_count,
     has_overlap,
     is_separate,
     optional_names,
@@ -221,6 +239,7 @@ def main(
     click.echo(f"The history and node logs are in {output_directory}", err=True)
     history_path = output_directory / "history.jsonl.gz"
     options = {BusyWorkload: is_busy, FloodWorkload: config_name == "small_memory", RollbackWorkload: has_rollbacks}
+    options |= {WriteIdWorkload: has_write_ids, ImportWorkload: has_imports}
     create_workload = type("Load", (*filter(options.get, options), Workload), {})
     if urls:
         config = parse_config(CONFIGS[config_name])
@@ -228,12 +247,16 @@ def main(
             run_until_eof(record_workload(urls.split(","), api_key, history_path, config, seed, create_workload))
         )
     else:
-        deployment = create_isolated_deployment(output_directory, config_name)
-        steps = generate_steps(deployment, random.Random(seed))
+        node_counts = NODE_COUNTS | {"servers": server_count}
+        deployment = create_isolated_deployment(output_directory, config_name, node_counts, shard_count)
+        steps = (generate_swap_steps if has_swaps else generate_steps)(deployment, random.Random(seed))
         steps = itertools.islice(
             (step for step in steps if re.search(fault_pattern, step.describe_faults())), fault_count
         )
         inject_steps = inject_overlapping if has_overlap else inject_separately if is_separate else inject_sequentially
+        if has_swaps:
+            force_swaps(deployment)
+            inject_steps = inject_during_swaps
         uvloop.run(
             run_scenario(deployment, steps, history_path, seed, create_workload, inject_steps, max_stall_seconds)
         )

@@ -50,6 +50,7 @@ GRAPH_FIELDS = ("version", "log_offset", "event_count", "event_checksum")
 _ACTIVE_SECONDS = 60
 _CONCURRENCY_SECONDS = 0.3  # Writes of one ID that arrive within this time may be saved in any order.
 _LEASE_SECONDS = 5
+_MIN_LIST_SHARE = 0.15  # Below it, the status reports a problem, and an item's list may be empty.
 _UNREADY_DELAYS = {
     "partition_node": _LEASE_SECONDS,
     "partition_from_storage": _LEASE_SECONDS,
@@ -95,6 +96,11 @@ def get_statuses(history):
 
 def get_log_offsets(history):
     return {status.result["version"]: status.result["log_offset"] for status in get_statuses(history)}
+
+
+def _find_overpruned_versions(history):
+    results = (status.result for status in get_statuses(history))
+    return {result["version"] for result in results if result.get("replicated_list_share", 1) < _MIN_LIST_SHARE}
 
 
 def _get_graph(status):
@@ -172,7 +178,12 @@ def check_saved_events(history):
     if get_setting(history, "history_window"):
         yield from _check_window_counts(history)
         return
-    unsaved = {("batch", read.key) for read in select_successes(history, "abandoned_batch") if not read.result["count"]}
+    overpruned_versions = _find_overpruned_versions(history)
+    unsaved = {
+        ("batch", read.key)
+        for read in select_successes(history, "abandoned_batch")
+        if not read.result["count"] and read.result["version"] not in overpruned_versions
+    }
     writes = [write for key, write in collect_writes(history).items() if key not in unsaved]
     for status in _select_distinct_statuses(history):
         log_offset, remainder = status.result["log_offset"], compute_remainder(status, writes)
@@ -225,6 +236,13 @@ def check_offsets(history):
         yield write, offsets.get_value(write.start) < write.result["offset"]
 
 
+def check_write_ids(history):
+    """All acknowledgements of one write ID have the same offset."""
+    offsets = {}
+    for write in select_successes(history, "identified_write"):
+        yield write, write.result["offset"] == offsets.setdefault(write.key, write.result["offset"])
+
+
 def compute_publication_delays(history):
     """Yield each acknowledged write, and the seconds until a status showed it in a version (infinite if none did)."""
     served_offsets = RunningMaximum(get_statuses(history), "log_offset")
@@ -240,9 +258,11 @@ def check_publication(history):
 
 
 def find_versions_without_base(history):
-    """Return the versions that may precede the base events, or whose history window may have left them."""
+    """Return the versions that may precede the base events, or whose history window or pruning may have left them."""
     base, windows = collect_writes(history)["base", 0], _find_windows(history)
-    return {version for version, offset in get_log_offsets(history).items() if not _must_be_read(base, offset, windows)}
+    return _find_overpruned_versions(history) | {
+        version for version, offset in get_log_offsets(history).items() if not _must_be_read(base, offset, windows)
+    }
 
 
 def check_single_version(history):
@@ -267,10 +287,13 @@ def check_full_responses(history):
 def check_version_tags(history):
     """A batch's item has neighbors exactly if the tagged version has read that batch."""
     writes, log_offsets, windows = collect_writes(history), get_log_offsets(history), _find_windows(history)
+    overpruned_versions = _find_overpruned_versions(history)
     for read in select_successes(history, "batch_neighbors"):
         if log_offset := log_offsets.get(read.result["version"]):
             if log_offset < writes["batch", read.key].lowest:
                 yield read, read.result["groups"] == []
+            elif read.result["version"] in overpruned_versions:
+                yield read, set(read.result["groups"]) <= {read.key % dataset.GROUP_COUNT}
             elif _must_be_read(writes["batch", read.key], log_offset, windows):
                 yield read, read.result["groups"] == [read.key % dataset.GROUP_COUNT]
 

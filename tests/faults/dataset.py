@@ -31,6 +31,8 @@ _BASE_CONFIG = {
 CONFIGS = {
     "flag": _BASE_CONFIG,
     "refuse": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"stale_policy": "refuse"}},
+    # The item lists are pruned after about a minute, and empty after about five.
+    "pruned": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"replicated_memory": "600kB"}},
     "retention": {
         **_BASE_CONFIG,
         "serving": _BASE_CONFIG["serving"] | {"pool_window": "70s", "processes": 2},

@@ -73,6 +73,7 @@ class Deployment:
         self.config = override_config(self.nodes[0].config, **settings)  # A node's file has only its role's settings.
         self.endpoints = [f"http://{node.host}:{node.config.node.http_port}" for node in self.get_nodes("server")]
         self.api_key = self.get_nodes("server")[0].config.security.api_keys["admin"][0]
+        self.has_swaps = False  # See `swaps.force_swaps`.
 
     @property
     def restarted_names(self):

@@ -28,8 +28,10 @@ from tests.faults.host_faults import (
     suspend_node,
 )
 from tests.faults.scenario import Step, run_scenario
+from tests.faults.swaps import force_swaps
 from tests.faults.verdicts import check_history
 from tests.faults.workload import BusyWorkload, Workload
+from tests.faults.write_paths import WriteIdWorkload
 
 
 class Mutation(NamedTuple):
@@ -41,12 +43,14 @@ class Mutation(NamedTuple):
     fault: Callable = partition_from_storage
     node_groups: tuple = (("server-0",), ("server-1",))  # Each group gets `fault` in turn.
     create_workload: type = Workload
+    has_swaps: bool = False
 
 
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
 CONTROLLERS = (("controller-0", "controller-1"),)
 EACH_SERVER = tuple((f"server-{index}",) for index in range(4))
 ALL_SERVERS = (sum(EACH_SERVER, ()),)
+WORKER = (("worker-0",),)  # Its faults excuse no failed request.
 STORAGE_NODE = (("storage-0",),)
 MUTATIONS = {
     "lost_event": Mutation(
@@ -190,12 +194,38 @@ MUTATIONS = {
         fault=partition_from_servers,
         node_groups=EACH_SERVER,
     ),
+    "ignored_write_id": Mutation(
+        "write_ids",
+        "log/write/writer.py",
+        "elif origin and origin.write_id:",
+        "elif False:",
+        node_groups=WORKER,
+        create_workload=WriteIdWorkload,
+    ),
+    "swap_of_all_replicas": Mutation(
+        "swap_capacity",
+        "publication/swap.py",
+        "    return added_names",
+        "    return added_names and [name for name in pending if name not in selected_names]",
+        node_groups=WORKER,
+        has_swaps=True,
+    ),
+    "no_forwarding_during_swap": Mutation(
+        "availability",
+        "roles/server/versions/reconciler.py",
+        "is_between_versions=self._has_served",
+        "is_between_versions=False",
+        node_groups=WORKER,
+        has_swaps=True,
+    ),
 }
 
 
 def count_violations(directory, mutation):
     directory.mkdir()
     deployment = create_isolated_deployment(directory, mutation.config_name)
+    if mutation.has_swaps:
+        force_swaps(deployment)
     steps = [
         Step([(mutation.fault, node) for node in deployment.nodes if node.name in names], 22)
         for names in mutation.node_groups

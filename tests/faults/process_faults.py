@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 
 _MIN_SNAPSHOT_AGE = 5
+_SLOW_PAUSE_SECONDS = (0.05, 0.45)
 _SCRUB_SECONDS = 10  # Two maintenance passes, each of which verifies all of a small log.
 
 
@@ -25,6 +26,23 @@ async def kill_node(node, _generator):
 async def pause_node(node, _generator):
     node.send_signal(signal.SIGSTOP)
     yield
+    node.send_signal(signal.SIGCONT)
+
+
+@contextlib.asynccontextmanager
+async def slow_node(node, generator):
+    """Let the node run for a tenth of the time, in pauses that are too short for any lease to expire."""
+
+    async def repeat_pauses(pause_seconds):
+        while True:
+            node.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(pause_seconds)
+            node.send_signal(signal.SIGCONT)
+            await asyncio.sleep(pause_seconds / 9)
+
+    task = asyncio.create_task(repeat_pauses(generator.choice(_SLOW_PAUSE_SECONDS)))
+    yield
+    task.cancel()
     node.send_signal(signal.SIGCONT)
 
 

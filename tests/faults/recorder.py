@@ -65,6 +65,10 @@ class Recorder:
         self._session, self._history_file = session, history_file
         self._flush_time = 0
 
+    @property
+    def api_key(self):
+        return self._session.headers["Authorization"].removeprefix("Bearer ")
+
     async def send_request(self, kind, key, endpoint, path, summarize=dict, timeout=REQUEST_TIMEOUT, **options):
         operation = Operation(kind, key, "plain", read_time(), endpoint=endpoint)
         method, options["timeout"] = "POST" if "json" in options else "GET", aiohttp.ClientTimeout(timeout)

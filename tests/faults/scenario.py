@@ -111,15 +111,19 @@ async def inject_step(step, recorder, generator):
         recorder.append_operation(operation)
 
 
+async def inject_recoverable_step(deployment, step, recorder, generator, **result_fields):
+    async with inject_step(step, recorder, generator) as result:
+        await wait_for_recovery(deployment)
+        result.update(result_fields, recovered_at=read_time())
+
+
 async def inject_sequentially(deployment, steps, recorder, generator):
     """Start each step as soon as the cluster has recovered. Then leave a fault-free period for each step."""
     steps = list(steps)
     for step in steps:
         if step.during_switch:
             await wait_for_switch(deployment)
-        async with inject_step(step, recorder, generator) as result:
-            await wait_for_recovery(deployment)
-            result["recovered_at"] = read_time()
+        await inject_recoverable_step(deployment, step, recorder, generator)
     await asyncio.sleep(SETTLING_SECONDS + len(steps) * _FAULT_FREE_SECONDS)
 
 
@@ -139,8 +143,9 @@ async def run_scenario(
     max_stall_seconds=0,
 ):
     config = deployment.config
+    options = {"max_stall_seconds": max_stall_seconds, "has_swaps": deployment.has_swaps}
     workload = record_workload(
-        deployment.endpoints, deployment.api_key, history_path, config, seed, create_workload, max_stall_seconds
+        deployment.endpoints, deployment.api_key, history_path, config, seed, create_workload, **options
     )
     async with asyncio.timeout(BUILD_TIMEOUT) as start_timeout, deployment.run_nodes(), workload as recorder:
         start_timeout.reschedule(None)

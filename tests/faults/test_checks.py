@@ -16,6 +16,7 @@ SETTINGS = {
     "freshness_deadline": 120,
     "has_replicas": True,
     "max_stall_seconds": 0,
+    "has_swaps": False,
 }
 
 
@@ -192,6 +193,21 @@ def test_removed_event_must_not_be_served(kind):
     assert is_accepted(check, *operations)
     assert not is_accepted(check, *operations, create_read("trending", 0, 20, items, version=2))
     assert not is_accepted(check, *operations, create_read("dated_seeds", 0, 13))
+
+
+@pytest.mark.parametrize(("offset", "is_valid"), [(2, True), (3, False)])
+def test_write_id_must_keep_its_offset(offset, is_valid):
+    attempts = create_write("identified_write", 0, 10, 2), create_write("identified_write", 0, 11, offset)
+    assert is_accepted(checker.check_write_ids, *attempts, create_write("identified_write", 1, 12, 4)) == is_valid
+
+
+@pytest.mark.parametrize(("ready_count", "is_valid"), [(2, True), (1, False)])
+def test_swap_must_leave_half_of_the_servers_ready(ready_count, is_valid):
+    probes = [
+        create_operation("readiness", f"server-{index}", 10, {} if index < ready_count else None) for index in range(4)
+    ]
+    assert is_accepted(availability_checks.check_swap_capacity, *probes, has_swaps=True) == is_valid
+    assert is_accepted(availability_checks.check_availability, *probes, create_read("u2i2i", 0, 10), has_swaps=True)
 
 
 def test_check_without_a_case_fails_unless_it_is_optional():

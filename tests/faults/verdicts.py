@@ -12,7 +12,7 @@ CHECKS = tuple(
     if name.startswith("check_")
 )
 # These need the "start", "fault" and "node_exits" operations of `run_scenario`.
-_SCENARIO_CHECK_NAMES = ("availability", "degradation", "failover", "node_exits", "shard_isolation")
+_SCENARIO_CHECK_NAMES = ("availability", "degradation", "failover", "node_exits", "shard_isolation", "swap_capacity")
 
 
 class Verdict(NamedTuple):
@@ -33,6 +33,8 @@ def check_history(history, checks=CHECKS):
 def list_failures(history, verdicts, optional_names=()):
     """Describe each check that has a violation, or that has no case although it applies and is not optional."""
     optional_names = set(optional_names)
+    if not any(operation.kind == "identified_write" for operation in history):
+        optional_names.add("write_ids")
     if not select_successes(history, "start"):
         optional_names.update(_SCENARIO_CHECK_NAMES)
     failures = []

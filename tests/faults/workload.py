@@ -442,12 +442,13 @@ def create_session(api_key):
 
 @contextlib.asynccontextmanager
 async def record_workload(
-    endpoints, api_key, history_path, config, seed, create_workload=Workload, max_stall_seconds=0
+    endpoints, api_key, history_path, config, seed, create_workload=Workload, max_stall_seconds=0, has_swaps=False
 ):
     """`config` has the cluster's settings, which the history records for the checker."""
     settings = {name: getattr(config.serving, name) for name in ("stale_after", "stale_policy", "pool_window")}
     settings |= {"history_window": config.build.history_window, "freshness_deadline": dataset.FRESHNESS_DEADLINE}
-    settings |= {"has_replicas": len(endpoints) >= 2 * config.serving.shards, "max_stall_seconds": max_stall_seconds}
+    settings |= {"max_stall_seconds": max_stall_seconds, "has_swaps": has_swaps}
+    settings["has_replicas"] = len(endpoints) >= (4 if has_swaps else 2) * config.serving.shards
     with gzip.open(history_path, "wb") as history_file:
         async with create_session(api_key) as session, AsyncClient(endpoints, api_key=api_key) as client:
             recorder = Recorder(session, history_file)
