@@ -201,6 +201,7 @@ async def test_responses_are_degraded_until_a_rebuild_is_complete(cluster):
     second.feed.pause()
     await receiver.apply_log([], 2)
     assert await is_degraded() and receiver.loaded.is_pool_degraded()
+    assert "the live state is being rebuilt" in ";".join(receiver.feed.list_degradations())
     second.feed.resume(1)
     await second.apply_log([], 2)
     await receiver.wait_for_streams(2)

@@ -120,6 +120,8 @@ class LiveFeed:
             yield "the log no longer has some deletions or events after this version's cut"
         elif loaded.is_lagging():
             yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
+        elif live.status.is_rebuilding:
+            yield "the live state is being rebuilt, because a shard's replicas have applied different events"
         elif loaded.is_pool_degraded() and self._writer.has_deferred_removals():
             yield f"removing deleted users' events takes over serving.pool_max_lag={loaded.max_lag:g} s"
         elif loaded.is_pool_degraded():
