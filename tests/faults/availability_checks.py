@@ -1,5 +1,7 @@
 """Checks that the flags and refusals, which exempt a response from the other checks, have a cause."""
 
+import itertools
+
 from tests.faults.checker import READ_KINDS, WRITE_KINDS, RunningMaximum, count_overlaps, get_log_offsets
 from tests.faults.history import get_setting, group_by_key, select_successes
 from tests.faults.periods import (
@@ -21,6 +23,7 @@ _SINGLE_NODE_FAULTS = (
     "restore_old_disk",
     "corrupt_disk",
 )
+_OUTAGE_FAULTS = ("kill_node", "pause_node", "partition_node")
 _MAX_FAILOVER_SECONDS = 10  # The library's timeout for reads. It also bounds a gap in ingest.
 _MAX_CUT_SECONDS = 3  # A cut reads the clock before the log, and a client gets an acknowledgement after its commit.
 
@@ -41,13 +44,16 @@ def check_availability(history):
 
 
 def check_swap_capacity(history):
-    """Without a fault of a storage node or server, at least half of the servers are ready."""
+    """Without a fault of a storage node or server, at least half of the servers are ready.
+
+    The servers read a commit at different times, and so do the probes. So only two consecutive rounds are a violation.
+    """
     periods, probes, outcomes = find_excused_periods(history, SERVING_ROLES), group_by_key(history, "readiness"), []
     ordered_probes = (sorted(server_probes, key=lambda probe: probe.start) for server_probes in probes.values())
-    for concurrent_probes in zip(*ordered_probes, strict=False):
-        if not any(has_overlap(periods, probe.start, probe.end) for probe in concurrent_probes):
-            ready_count = sum(probe.result is not None for probe in concurrent_probes)
-            outcomes.append((concurrent_probes[0], ready_count >= len(probes) // 2))
+    for first, second in itertools.pairwise(zip(*ordered_probes, strict=False)):
+        if not any(has_overlap(periods, probe.start, probe.end) for probe in first + second):
+            ready_count = max(sum(probe.result is not None for probe in group) for group in (first, second))
+            outcomes.append((second[0], ready_count >= len(probes) // 2))
     yield from excuse_stalls(history, outcomes)
 
 
@@ -83,6 +89,18 @@ def check_failover(history):
             for call in calls:
                 if fault.start < call.start < end_time and count_overlaps(call, faults) == 1:
                     yield call, call.result is not None and call.end - call.start < _MAX_FAILOVER_SECONDS
+
+
+def check_storage_outage(history):
+    """The library's reads succeed while storage nodes, however many, are the only nodes that are down."""
+    faults = select_faults(history, SERVING_ROLES)
+    reads = [read for read in history if read.client == "library" and read.kind in READ_KINDS]
+    for fault in faults:
+        if all(name in _OUTAGE_FAULTS and node_name.startswith("storage") for name, node_name in list_targets(fault)):
+            for read in reads:
+                is_affected = fault.start < read.start < fault.end and count_overlaps(read, faults) == 1
+                if is_affected and not count_overlaps(fault, faults) and "stale_after" not in read.error:
+                    yield read, read.result is not None
 
 
 def check_node_exits(history):

@@ -13,6 +13,7 @@ import uvloop
 
 from tests.faults.campaign import create_isolated_deployment
 from tests.faults.cluster_faults import (
+    kill_shard,
     replace_disks_in_turn,
     restart_from_old_majority,
     start_server_without_controllers,
@@ -193,6 +194,22 @@ MUTATIONS = {
         "self._is_lagging",
         fault=partition_from_servers,
         node_groups=EACH_SERVER,
+    ),
+    "refusal_without_other_shard": Mutation(
+        "shard_isolation",
+        "roles/server/versions/reconciler.py",
+        "if version := self._lease.get_serving_version(load_states):",
+        "if (version := self._lease.get_serving_version(load_states)) and len(self._snapshot.reports) > 2:",
+        fault=kill_shard,
+        node_groups=(("server-0",),),
+    ),
+    "no_version_without_etcd": Mutation(
+        "storage_outage",
+        "roles/server/versions/reconciler.py",
+        "self._is_connected = False",
+        "self._is_connected = False; self._shared.write(ServingState())",
+        node_groups=(("storage-0", "storage-1"),),
+        fault=partition_node,
     ),
     "ignored_write_id": Mutation(
         "write_ids",

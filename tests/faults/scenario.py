@@ -77,10 +77,13 @@ async def wait_for_replicated_log(deployment):
 
 async def wait_for_recovery(deployment):
     def is_healthy(status):
-        are_nodes_up = [node["state"] for node in status["nodes"]] == ["up"] * len(deployment.nodes)
+        states = {"up", "loading"} if deployment.has_swaps else {"up"}  # The next swap may already run.
+        are_nodes_up = [node["state"] in states for node in status["nodes"]] == [True] * len(deployment.nodes)
         return are_nodes_up and not status["pool_degraded"] and status["leader"] and _is_log_replicated(status)
 
     for endpoint in deployment.endpoints:
+        if deployment.has_swaps:
+            await wait_for_json(deployment, [f"{endpoint}/readyz"], bool)
         await wait_for_status(deployment, [endpoint], is_healthy)
     await asyncio.wait_for(wait_for_members(deployment.get_nodes("storage")), RECOVERY_TIMEOUT)
 

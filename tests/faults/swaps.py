@@ -1,4 +1,4 @@
-"""Injects faults in each phase of a swap by halves, into a server of either half or into the controllers."""
+"""Injects faults in each phase of a swap by halves, into a server of either half or into all nodes of another role."""
 
 import asyncio
 import contextlib
@@ -25,7 +25,7 @@ _FAULT_FREE_SECONDS = 30  # Longer than a build and its swap.
 
 class SwapStep(NamedTuple):
     fault: Callable
-    target: str  # "first_half", "second_half" or "controllers".
+    target: str  # "first_half", "second_half", "controllers" or "storage".
     phase: str
     duration: float
 
@@ -102,6 +102,7 @@ def generate_swap_steps(_deployment, generator):
     cases = [
         *itertools.product(server_faults, ("first_half", "second_half"), _PHASES),
         *itertools.product([kill_node], ["controllers"], _PHASES),
+        *itertools.product([kill_node, pause_node], ["storage"], _PHASES),
         (change_shard_count, "controllers", "second_load"),
     ]
     while True:
@@ -114,6 +115,8 @@ async def inject_during_swaps(deployment, steps, recorder, generator):
         first_half, servers = await _wait_for_phase(deployment, phase), deployment.get_nodes("server")
         if target == "controllers":
             nodes = deployment.get_nodes("controller")[: 1 if fault is change_shard_count else None]
+        elif target == "storage":
+            nodes = deployment.get_nodes("storage")
         else:
             half = [node for node in servers if (node.name in first_half) == (target == "first_half")]
             nodes = [generator.choice(half or servers)]

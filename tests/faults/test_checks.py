@@ -201,13 +201,22 @@ def test_write_id_must_keep_its_offset(offset, is_valid):
     assert is_accepted(checker.check_write_ids, *attempts, create_write("identified_write", 1, 12, 4)) == is_valid
 
 
-@pytest.mark.parametrize(("ready_count", "is_valid"), [(2, True), (1, False)])
-def test_swap_must_leave_half_of_the_servers_ready(ready_count, is_valid):
+@pytest.mark.parametrize(("ready_counts", "is_valid"), [((2, 2), True), ((2, 1, 2), True), ((2, 1, 1), False)])
+def test_swap_must_leave_half_of_the_servers_ready(ready_counts, is_valid):
     probes = [
-        create_operation("readiness", f"server-{index}", 10, {} if index < ready_count else None) for index in range(4)
+        create_operation("readiness", f"server-{index}", time, {} if index < ready_count else None)
+        for time, ready_count in enumerate(ready_counts, 10)
+        for index in range(4)
     ]
     assert is_accepted(availability_checks.check_swap_capacity, *probes, has_swaps=True) == is_valid
     assert is_accepted(availability_checks.check_availability, *probes, create_read("u2i2i", 0, 10), has_swaps=True)
+
+
+@pytest.mark.parametrize(("result", "is_valid"), [({}, True), (None, False)])
+def test_library_must_be_served_without_storage_nodes(result, is_valid):
+    fault = create_fault("kill_node storage-0, pause_node storage-1", 10, 20)
+    read = create_operation("u2i2i", 0, 18, result, client="library")
+    assert is_accepted(availability_checks.check_storage_outage, fault, read) == is_valid
 
 
 def test_check_without_a_case_fails_unless_it_is_optional():

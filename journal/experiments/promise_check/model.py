@@ -114,8 +114,11 @@ class Model:
                 items = read_items("/v1/recommendations", user_id=user)
                 self.record_outcome("unseen", len(items) == 1000 and seen.isdisjoint(items), label, user, len(items))
                 name, value = self.random.choice(
-                    [("category", self.random.choice(CATEGORIES)), ("tags", f"t{self.random.randrange(40)}")]
-                    + [("seller", str(self.random.randrange(400)))]
+                    [
+                        ("category", self.random.choice(CATEGORIES)),
+                        ("tags", f"t{self.random.randrange(40)}"),
+                        ("seller", str(self.random.randrange(400))),
+                    ]
                 )
                 matching = {item for item, values in self.attributes.items() if value in values.get(name, [])}
                 items = set(read_items("/v1/recommendations", user_id=user, filter={name: [value]}))
