@@ -31,7 +31,7 @@ _BASE_CONFIG = {
 CONFIGS = {
     "flag": _BASE_CONFIG,
     "refuse": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"stale_policy": "refuse"}},
-    # The item lists are pruned after about a minute, and empty after about five.
+    # The item lists are pruned more as the graph grows, to a fifth after three minutes, and at last to nothing.
     "pruned": _BASE_CONFIG | {"serving": _BASE_CONFIG["serving"] | {"replicated_memory": "600kB"}},
     "retention": {
         **_BASE_CONFIG,

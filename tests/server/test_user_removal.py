@@ -184,6 +184,25 @@ async def test_failover_between_equal_replicas_rebuilds_nothing(cluster, monkeyp
     assert receiver.get_trending_scores() == pytest.approx(second.get_trending_scores(), rel=1e-3)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="swaps-1: a change of the source replica sets the flag")
+async def test_change_to_a_replica_that_loaded_after_a_deletion_sets_no_flag(cluster):
+    """In a swap, the first replica unloads although nothing has failed."""
+    first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS[:30]
+    await first.apply_log([create_chunk(["trend"], 1, users)], 1)
+    await receiver.wait_for_streams(1)
+    await first.feed.close()
+    second = await cluster.start_server(1)
+    await second.apply_log(
+        [LogChunk(deletions=create_deletions(users[10:], 2)), create_chunk(["trend"], 1, users[:10])], 2
+    )
+
+    async def has_changed_replica():
+        return all(stream.has_diverged or stream.applied_offset == 2 for stream in receiver.feed._streams)
+
+    await wait_until_async(has_changed_replica, "the second replica's frame")
+    assert not receiver.feed._streams[0].has_diverged
+
+
 async def test_responses_are_degraded_until_a_rebuild_is_complete(cluster):
     first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS[:30]
     await first.apply_log([create_chunk(["trend"], 1, users)], 1)

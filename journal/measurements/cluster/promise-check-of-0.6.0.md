@@ -1,0 +1,85 @@
+# Promise check of pruned lists, swaps, overload and imports on workers
+
+A tester who wrote none of these changes recorded clients on local clusters, and checked each history. No run lost or repeated an event, mixed versions,
+went backward, or showed a hidden item or deleted user without the flag. The machine had 32 cores, and other work kept its load average between 16 and 90.
+
+## Promises
+
+| Promise | Check |
+| --- | --- |
+| An acknowledged event is saved once, also from an import on workers, and is published in time | `saved_events`, `offsets`, `publication` |
+| A write ID is saved once, and writes keep their order | `write_ids` (new), `write_order` |
+| A response has one version, and versions never go backward | `single_version`, `version_tags`, `groups`, `monotonic_versions`, `rollbacks` |
+| An active user is a source, and a stale graph is flagged | `pool`, `broadcast`, `staleness` |
+| Hides, attributes, deletions and retractions apply | `hidden_items`, `filters`, `deleted_users`, `deleted_ids`, `removals` |
+| The Python client survives one faulty server, also a slow one, and in a swap with 4 replicas | `failover` |
+| It is served without any storage node | `storage_outage` (new) |
+| A swap keeps half of the servers ready, and fails no request, also with a new shard count | `swap_capacity` (new), `availability` |
+| A lost shard affects only its users | `shard_isolation` |
+| A flag or a refusal has a cause | `degradation`, `freshness`, `refusals` |
+
+No earlier campaign could run a swap, because a small graph always fits twice. `--swaps` starts servers on which every version takes all graph memory,
+and injects each fault in one of six phases. One script below runs swaps without that change.
+
+## Campaigns
+
+These are the options of `python -m tests.faults.campaign`, without `--optional-check`. None has `--max-stall-seconds`.
+
+| Commit | Options | Seed | Faults | Operations | Failed cases |
+| --- | --- | --- | --- | --- | --- |
+| 30e41272 | Faults of servers and workers | 101 | 14 | 79,809 | 10 of `degradation` (1) |
+| 30e41272 | `--config archive --imports --write-ids`; kills, pauses, partitions and slow nodes | 2 | 10 | 64,814 | 0 |
+| 30e41272 | `--config pruned` with 300 kB; faults of servers | 3 | 8 | 49,099 | 19,088 (2) |
+| 30e41272 | `--swaps --shards 1 --rollbacks` | 1 | 12 | 208,844 | 0 |
+| 30e41272 | `--swaps --servers 8 --config archive --imports` | 4 | 10 | 129,375 | 31 of `degradation` (1) |
+| 30e41272 | `--swaps --shards 1`; changes to 2 shards and back | 5 | 3 | 73,065 | 0, and `write_order` had no case |
+| 30e41272 | `--swaps --shards 1`; all storage nodes killed or paused | 6 | 8 | 81,387 | 1 of `swap_capacity` (3) |
+| 30e41272 | `--swaps`, with 2 replicas; faults of servers | 7 | 7 | 71,032 | 0 |
+| 1963abed | `--overlap` | 11 | 50 | 105,221 | 0 |
+| 1963abed | `--swaps --shards 1 --rollbacks` | 12 | 14 | 140,272 | 0 |
+| 1963abed | `--swaps --servers 8 --config archive --imports --write-ids` | 13 | 10 | 111,894 | 44 of `degradation` (1) |
+| 1963abed | `--config pruned --write-ids`; faults of servers; 100% to 20% of the entries | 3 | 8 | 50,478 | 0 |
+
+No call of the Python client failed in a run with `--swaps`. With 2 replicas, its p99 beside a faulty server was 5.3 s, and with 4 at most 0.3 s.
+
+1. **A flag without a fault (open, swaps-1).** Five episodes of 0.1 to 0.3 s each coincide with `rebuilding the live state, because replicas differ`.
+   A server had changed its source, and the two replicas had applied different events. The mechanism is that of 0.5.1, but a swap changes
+   sources in every publication. Four episodes were in the two runs with 8 servers, which had two each in about 75 s without faults. There was no control run on
+   0.5.1 or on a quiet machine, so load may affect the rate. The log named the cause as `the activities of shards=[]`, which is fixed.
+2. **Empty item lists.** The item IDs outgrew `serving.replicated_memory`, so builds published 4% and then none of the entries, as the manual says.
+   The checks assumed complete lists, and took a batch without neighbors for an unsaved one. They now require no list to be complete below the 15% at
+   which the status reports a problem, and the same history passes. Responses have no flag, and the quality gate doesn't hold such a graph.
+3. **An error of the new check.** One round of probes spanned a commit, and found 1 of 4 servers ready. No request failed. The check now needs two
+   consecutive rounds. The same history passes, and its mutation is still detected.
+
+## Scripts
+
+They are in [promise_check](../../experiments/promise_check), and use `coengage up`. None found a violation.
+
+| Script | Commit | Run |
+| --- | --- | --- |
+| `upgrade.py` | 30e41272; 1963abed with sharded lists | A directory of 0.5.1, then 3 rollbacks and 2 builds between writes. 45,583 comparisons with a reference model each, on 16 shapes of IDs, histories of 3,000 events, attributes, hides and deletions. All 60,000 similar items stayed. |
+| `overload.py` | 30e41272; 1963abed | Pipelined reads beside a slow or paused replica: 366,054 and 266,316 responses, of which 1,993 and 6,971 were shed. All 11,953 calls of the client succeeded. |
+| `overload.py swap` | 30e41272 | 8 swaps of a version of 343 MB on 4 servers, with 2 kills, 2 pauses and 2 slow servers. All 21,203 calls of the client succeeded. Of 57,518 plain responses, 58 were 503, all after a kill. |
+| `damage_and_write_ids.py` | 30e41272 | 887 and 641 writes without timestamps, in 10,403 attempts under 27 kills and pauses, were each saved once. Beside a damaged segment, servers started with the flag (events) or answered 503 (hides), and recovered with its copy. |
+| `import_beside_writes.py` | 30e41272 | 6,000 and 45,000 files, beside 5 builds, deletions, 2 kills and 4 pauses of workers. Counts and checksums equal the model's. |
+| `worker_faults.py` | 30e41272 | 4.8M events. 4 builds with a killed, paused or slow worker gave the same responses as 2 without. |
+
+## Mutations
+
+Of the 28 mutations, 11 were run, and each failed its check. Five are new: `ignored_write_id`, `swap_of_all_replicas`, `no_forwarding_during_swap`,
+`no_version_without_etcd` and `refusal_without_other_shard`. The last one replaces `no_replication`, whose deletion had left `shard_isolation` without a mutation.
+The others were `ignored_attribute_removal`, `ignored_directives`, `unreported_attribute_lag`, `ignored_hide`, `early_acknowledgement` and `lost_event`.
+
+## Changed tests since 0.5.1
+
+- The configuration "partial" was deleted without a replacement, so no campaign had pruned lists. "pruned" replaces it.
+- `test_removals.py` accepts a flagged, empty response on a sharded graph of 0.4.0, and `conformance.py` accepts the refusal of doubtful time units. The changelog has both.
+  The former's fixtures now write the converted arrays themselves, so only the migration tests cover the conversion.
+- `test_clock.py` changed an input along with its expected failure. That input is a node's report, whose meaning changed to the net step.
+- `test_host_faults.py` names `shard_isolation` as optional, which its configuration made it before.
+
+## Not checked
+
+The real 4 hours, 6 hours and 15 minutes; pruning and event budgets that follow from the memory limit; the live memory's limit; overload at many times the capacity, and the
+hedge budget; slow links; S3; erasure from the disks; backups; power loss; separate machines.
