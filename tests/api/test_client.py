@@ -200,12 +200,13 @@ async def test_burst_reuses_connections_while_the_pool_grows(servers, monkeypatc
 async def test_unresponsive_server_is_avoided(servers, monkeypatch):
     monkeypatch.setattr("coengage.client.connection.MIN_AVOID_SECONDS", 1000)
     monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1.0)
+    monkeypatch.setattr("coengage.core.replica_choice.SLOW_MARGIN_SECONDS", 1000)  # Noise makes no server slow.
     servers[0].faults = ["hang"] * 100
     async with AsyncClient([server.url for server in servers]) as client:
-        for user_id in range(30):
+        for user_id in range(150):  # The choice is random, so a fair share needs many requests.
             await client.recommend(user_id)
     assert len(servers[0].requests) == 1
-    assert min(len(server.requests) for server in servers[1:]) >= 9
+    assert min(len(server.requests) for server in servers[1:]) >= 45
 
 
 @pytest.mark.parametrize(("fault", "expected"), [("hang", "timeout=0.5"), (503, "scripted 503")])
@@ -222,8 +223,8 @@ async def test_one_request_tests_a_server_that_failed(servers, monkeypatch):
     monkeypatch.setattr("coengage.client.async_client.READ_HEDGE_SECONDS", 1000)
     servers[0].faults = [503] * 100
     async with AsyncClient([server.url for server in servers]) as client:
-        for user_id in range(3):
-            await client.recommend(user_id)
+        while not servers[0].requests:  # The choice is random.
+            await client.recommend("a")
         await asyncio.sleep(0.6)
         await asyncio.gather(*map(client.recommend, range(30)))
     assert len(servers[0].requests) == 2
