@@ -91,6 +91,7 @@ and link its successor from its first paragraph.
 - [Latency during a publication](decisions/publication/publication-latency.md)
 - [The time of a rollback](decisions/publication/rollback.md)
 - [The swap by halves](decisions/publication/swap-by-halves.md)
+- [Zones, and the handover of a shard](decisions/publication/zones.md)
 - [Stable codes between versions](decisions/publication/stable-versions.md)
 - [The version switch](decisions/publication/version-switch.md)
 

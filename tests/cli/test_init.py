@@ -56,6 +56,18 @@ def test_second_run_adds_nodes_with_the_same_secrets(tmp_path):
     assert is_trusted(configs["server-3"].security, tmp_path / "public-authority.pem", "new.example")
 
 
+def test_a_zone_applies_to_all_nodes_of_its_host(tmp_path):
+    roles = ["--storage", "a@east,b@west,c", "--servers", "a,c", "--controllers", "b@west", "--workers", "a"]
+    assert run_cli("init", "--output-directory", tmp_path, *roles).returncode == 0
+    assert "two zones: east and west" in run_cli("init", "--output-directory", tmp_path, "--servers", "a@west").stderr
+    assert "optionally with @ZONE" in run_cli("init", "--output-directory", tmp_path, "--servers", "d@").stderr
+    assert run_cli("init", "--output-directory", tmp_path, "--servers", "b,d@north").returncode == 0
+    configs = [load_config(path) for path in tmp_path.glob("hosts/*/*.toml")]
+    zones = {(config.node.host, config.node.zone) for config in configs}
+    assert len(configs) == 9 and zones == {("a", "east"), ("b", "west"), ("c", None), ("d", "north")}
+    assert configs[0].cluster.storage_nodes == ("a:8500", "b:8500", "c:8500")
+
+
 def test_each_node_gets_only_the_settings_that_its_role_reads(tmp_path):
     settings = 'serving = {shards = 1, pool_max_lag = "2s"}\nbuild.history_window = "7d"\nlog.retention = "9d"'
     (path := tmp_path / "settings.toml").write_text(settings)

@@ -6,7 +6,7 @@ import itertools
 import re
 import secrets
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import get_args
 
@@ -39,11 +39,25 @@ _DEFAULT_NODE = NodeConfig()
 
 
 def _parse_hosts(_context: click.Context, _option: click.Parameter, values: tuple[str, ...]) -> list[str]:
-    hosts = [host.strip() for value in values for host in value.split(",")]
-    for host in hosts:
-        if not re.fullmatch(NAME_PATTERN, host):
-            raise click.BadParameter(f"expected a host name or an IPv4 address, got {host!r}")
-    return hosts
+    """Return the entries of the form HOST or HOST@ZONE."""
+    entries = [entry.strip() for value in values for entry in value.split(",")]
+    for entry in entries:
+        if not all(re.fullmatch(NAME_PATTERN, part) for part in entry.split("@", 1)):
+            raise click.BadParameter(f"expected a host name or an IPv4 address, optionally with @ZONE, got {entry!r}")
+    return entries
+
+
+def _remove_zones(entries: list[str]) -> list[str]:
+    return [entry.partition("@")[0] for entry in entries]
+
+
+def _collect_zones(entries: Iterable[str], existing: list[NodeConfig]) -> dict[str, str]:
+    """Return the zones by host. One entry or existing node with a zone sets it for all new nodes on its host."""
+    zones = {node.host: node.zone for node in existing if node.zone}
+    for host, _, zone in (entry.partition("@") for entry in entries):
+        if zone and zones.setdefault(host, zone) != zone:
+            raise InvalidInputError(f"the host {host} is in two zones: {zones[host]} and {zone}")
+    return zones
 
 
 @click.command()
@@ -81,17 +95,21 @@ def command(
     config_path: Path | None,
     no_public_tls: bool,
     public_names: list[str],
-    **hosts_by_role: list[str],
+    **entries_by_role: list[str],
 ) -> None:
     """Write the configuration and secrets of a cluster that spans machines.
 
     HOSTS are host names or IPv4 addresses, separated by commas. Name a host twice for two nodes on it.
+    HOST@ZONE also names the host's failure domain, over which replicas are spread.
     With the output directory of an earlier run, this adds servers, controllers or workers to that cluster.
     """
     shared_path = output_directory / SHARED_CONFIG_NAME
     is_new_cluster = not shared_path.exists()
     base = parse_config(read_config_values(config_path))  # Relative paths refer to the hosts' directories.
     existing_configs = read_node_configs(output_directory)
+    existing_nodes = [config.node for config in existing_configs.values()]
+    zones = _collect_zones(itertools.chain(*entries_by_role.values()), existing_nodes)
+    hosts_by_role = {role: _remove_zones(entries) for role, entries in entries_by_role.items()}
     node_options = {"data_directory": data_directory, "http_port": port, "port": internal_port}
     base = override_config(base, node={key: value for key, value in node_options.items() if value is not None})
     if is_new_cluster:
@@ -106,7 +124,6 @@ def command(
         shared = override_config(current, node={"check_settings": True})
         shared = override_config(shared, **base.model_dump(mode="json", exclude_unset=True))
     shared = override_config(shared, security={"secrets_directory": _SECRETS_NAME})
-    existing_nodes = [config.node for config in existing_configs.values()]
     configs = list(_plan_nodes(shared, hosts_by_role, existing_nodes))
     authority_path, authority_key_path = (output_directory / name for name in _PUBLIC_AUTHORITY_NAMES)
     needs_certificates = not no_public_tls and not shared.security.tls_certificate
@@ -120,9 +137,11 @@ def command(
     authority = None
     if needs_certificates and authority_path.exists():  # Added servers have TLS only if the first ones do.
         authority = CertifiedKey.read_files(authority_path, authority_key_path)
-        public_names = [*public_names, *_read_public_names(existing_configs)]
+        public_names = [*_remove_zones(public_names), *_read_public_names(existing_configs)]
     for config in configs:
         path = output_directory / "hosts" / config.node.host / f"{config.node.name}.toml"
+        if zone := zones.get(config.node.host):
+            config = override_config(config, node={"zone": zone})
         if authority and get_role(config.node) == "server":
             config = _add_public_certificate(config, path.parent, authority, public_names)
         write_config(path, remove_unused_settings(config, get_role(config.node)))

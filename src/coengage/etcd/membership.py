@@ -14,6 +14,7 @@ from coengage.config.cluster import Role
 from coengage.config.usage import compute_setting_digests, get_sharing_roles
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import process_membership
+from coengage.core.placement import Location, get_location
 from coengage.core.resources import read_machine_memory
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.etcd.poll_timing import get_aligned_delay
@@ -52,10 +53,11 @@ class NodeInfo(msgspec.Struct, frozen=True):
     event_types: tuple[str, ...] = ()  # Only of a server. Since format version 2.
     public_address: str | None = None  # Only of a server: the "host:port" of its HTTP API.
     raft_term: int = 0  # etcd's, at the last renewal of the node's lease.
+    zone: str | None = None
 
     @property
-    def host(self) -> str:
-        return self.address.rpartition(":")[0]
+    def location(self) -> Location:
+        return get_location(self.address, self.zone)
 
 
 class Members(NamedTuple):
@@ -146,8 +148,9 @@ class Registration:
         """`resources` sets further fields of NodeInfo."""
         self.is_registered = asyncio.Event()  # Until then, another running node may have this node's name.
         self._etcd = etcd
+        node = config.node
         self._node = NodeInfo(
-            config.node.name, role, config.node.address, time.time(), memory_bytes=read_machine_memory()
+            node.name, role, node.address, time.time(), memory_bytes=read_machine_memory(), zone=node.zone
         )
         event_types = tuple(config.events.weights) if role == "server" else ()
         self._node = msgspec.structs.replace(

@@ -15,7 +15,7 @@ def choose_default_budget(members: Members, previous_budget: int) -> int:
     workers = [node for node in nodes if node.role == "worker"]
     budget = derive_event_budget(
         sum(worker.thread_count for worker in workers),
-        sum({worker.host: worker.disk_bytes for worker in workers}.values()),
+        sum({worker.location.host: worker.disk_bytes for worker in workers}.values()),
     )
     return max(budget, int((1 - _MAX_DECLINE) * previous_budget))
 

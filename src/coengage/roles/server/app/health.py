@@ -173,8 +173,8 @@ def _check_serving(state: ClusterState) -> Iterator[Problem]:
 
 def _check_memory(state: ClusterState) -> Iterator[Problem]:
     servers = [node for node in state.members.live + state.members.down if node.graph_memory]
-    for host in sorted({server.host for server in servers}):
-        group = [server for server in servers if server.host == host]
+    for host in sorted({server.location.host for server in servers}):
+        group = [server for server in servers if server.location.host == host]
         if (limit_sum := sum(server.memory_limit for server in group)) > max(server.memory_bytes for server in group):
             yield Problem(
                 f"the servers on {host} declare more memory than it has, {limit_sum >> 20} MiB: set serving.memory"
