@@ -101,7 +101,7 @@ def test_items_of_deleted_users_of_the_version_do_not_use_up_the_trending_list()
 
 
 def test_item_with_a_live_user_stays_although_another_item_holds_its_counter(monkeypatch):
-    monkeypatch.setattr("coengage.live.state.MAX_COUNTER_COUNT", 256)
+    monkeypatch.setattr("coengage.live.table_layout.MAX_COUNTER_COUNT", 256)
     item_ids = list_ids("shared", 40)
     recommender = fit_events(create_events(["deleted"], item_ids))
     recommender.send_events(create_events(["remaining"], item_ids))

@@ -64,7 +64,7 @@ BACKDATED_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="r
 
 @pytest.mark.parametrize("age_ms", [0, pytest.param(600_000, marks=BACKDATED_MARK)])
 def test_deletion_subtracts_no_event_that_precedes_the_takeover_of_a_counter(monkeypatch, age_ms):
-    monkeypatch.setattr("coengage.live.state.MAX_COUNTER_COUNT", 256)
+    monkeypatch.setattr("coengage.live.table_layout.MAX_COUNTER_COUNT", 256)
     recommender, deleted_ids, rival_ids = fit_events([]), list_ids("deleted", 10), list_ids("rival", 200)
     recommender.send_events(create_events(deleted_ids, ["trend"], 600_000))
     recommender.send_events(create_events(["other"], list_ids("other", 255), 86_400_000))

@@ -183,7 +183,7 @@ MUTATIONS = {
     ),
     "ignored_broadcast": Mutation(
         "broadcast",
-        "roles/server/feed/live_feed.py",
+        "roles/server/feed/table_exchange.py",
         "await self._apply_frame(frame)\n        if not frame.is_last",
         "if not frame.is_last",
     ),

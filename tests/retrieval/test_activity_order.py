@@ -62,9 +62,9 @@ def test_order_is_that_of_a_stable_sort(seed, monkeypatch):
 def test_completing_a_large_segment_takes_less_than_twice_its_activities(tmp_path):
     writer = LiveWriter(Shard(write_graph(create_catalog_graph(), tmp_path), 0, tmp_path), {})
     with trace_allocations():
-        writer._pending_blocks += [create_block(np.random.default_rng(seed), 200_000, 500) for seed in range(16)]
+        writer.tables._pending_blocks += [create_block(np.random.default_rng(seed), 200_000, 500) for seed in range(16)]
         initial_size = tracemalloc.get_traced_memory()[0]
-        writer.complete_offset(500)
+        writer.tables.complete_offset(500)
         assert tracemalloc.get_traced_memory()[1] < 1.5 * initial_size
 
 

@@ -128,7 +128,7 @@ def test_trending_follows_event_weights_and_times(deploy):
 
 @pytest.mark.parametrize(("counter_count", "min_share"), [(1 << 23, 1), (1 << 12, 0.85)])
 def test_trending_finds_the_highest_counts_among_many_items(deploy, monkeypatch, counter_count, min_share):
-    monkeypatch.setattr("coengage.live.state.MAX_COUNTER_COUNT", counter_count)
+    monkeypatch.setattr("coengage.live.table_layout.MAX_COUNTER_COUNT", counter_count)
     items = name_items(range(20_000))
     user_counts = [300 - rank if rank < 250 else 2 + rank % 3 for rank in range(len(items))]
     events = [

@@ -28,8 +28,8 @@ def test_single_deletions_retain_only_their_activities(tmp_path):
     with trace_allocations():
         for offset, user_id in enumerate(user_ids, 1):
             writer.apply_deletions(create_deletions([user_id], offset))
-            writer.resolve_removals()
-            writer.complete_offset(offset)
+            writer.tables.resolve_removals()
+            writer.tables.complete_offset(offset)
             sizes.append(tracemalloc.get_traced_memory()[0])
     assert sizes[-1] - sizes[0] < 1 << 20
 

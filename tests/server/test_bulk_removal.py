@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from coengage.live import removal_backlog
-from coengage.live.writer import LiveWriter
+from coengage.live.table_writer import TableWriter
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.requests import U2I2I
 from tests.server import test_live_feed, test_user_removal
@@ -31,17 +31,17 @@ async def test_hides_and_events_do_not_wait_for_removals(cluster, monkeypatch):
     ]
     later_log = [create_chunk(["first", "second"], 3, deleted_users[:1]), create_chunk(["trend"], 4, other_users)]
     with monkeypatch.context() as patch:
-        patch.setattr(LiveWriter, "apply_deferred_step", lambda _: None)  # So the removals never end.
+        patch.setattr(TableWriter, "apply_deferred_step", lambda _: None)  # So the removals never end.
         for chunks, offset in (log, 2), ([LogChunk(hides=create_hides(["popular-0"])), *later_log], 4):
             await sender.apply_log(chunks, offset)
             await receiver.apply_log(chunks, offset)
         async with asyncio.timeout(120):
-            while receiver.feed._streams[0].applied_offset < 4:
+            while receiver.feed.exchange._streams[0].applied_offset < 4:
                 await asyncio.sleep(0.01)
         for server in servers:
             items = get_response(server)["items"]
             assert "trend" in items and "old" in items and "popular-0" not in items
-            assert server.loaded.is_pool_degraded() and server.feed.has_late_stream(3600)
+            assert server.loaded.is_pool_degraded() and server.feed.exchange.has_late_stream(3600)
     for server in servers:
         await server.wait_for_streams(4)
         assert "old" not in get_response(server)["items"]
@@ -51,13 +51,13 @@ async def test_hides_and_events_do_not_wait_for_removals(cluster, monkeypatch):
 @pytest.mark.parametrize("seed", range(3))
 async def test_late_removals_give_the_responses_of_the_reference(cluster, monkeypatch, seed):
     """No removal of a bulk deletion is applied before the simulation's last event."""
-    apply_step, create_reference = LiveWriter.apply_deferred_step, test_user_removal.ReferenceEngine
+    apply_step, create_reference = TableWriter.apply_deferred_step, test_user_removal.ReferenceEngine
 
     def resume_removals(*arguments):
-        monkeypatch.setattr(LiveWriter, "apply_deferred_step", apply_step)
+        monkeypatch.setattr(TableWriter, "apply_deferred_step", apply_step)
         return create_reference(*arguments)
 
-    monkeypatch.setattr(LiveWriter, "apply_deferred_step", lambda _: None)
+    monkeypatch.setattr(TableWriter, "apply_deferred_step", lambda _: None)
     monkeypatch.setattr(test_user_removal, "ReferenceEngine", resume_removals)
     await test_user_removal.test_responses_equal_those_of_a_log_without_the_deleted_users(cluster, seed)
 
@@ -66,7 +66,7 @@ async def test_backlog_drains_while_several_frames_arrive_per_step(cluster, monk
     monkeypatch.setattr(removal_backlog, "STEP_LENGTH", 50)
     sender, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS[:140]
     receiver.feed.pause()
-    writer, log = receiver.feed._writer, sender.feed._writer.activity_log
+    writer, log = receiver.feed._writer.tables, sender.feed._writer.tables.activity_log
     deletions = [users[:100], *([user_id] for user_id in users[100:])]
     await sender.apply_log([create_chunk(["old"], 1, users)], 1)
     writer.apply_frame(log.read_frame(0), NOW_MS)
@@ -86,8 +86,8 @@ async def test_backlog_drains_while_several_frames_arrive_per_step(cluster, monk
 @pytest.mark.parametrize("earlier_user_count", [0, 5])
 async def test_backlog_does_not_grow_beyond_the_live_memory(cluster, monkeypatch, earlier_user_count):
     server, users = await cluster.start_server(1), SECOND_SHARD_USERS[:30]
-    monkeypatch.setattr(server.feed, "_apply_deferred_removals", asyncio.Event().wait)
-    writer = server.feed._writer
+    monkeypatch.setattr(server.feed.exchange, "_apply_deferred_removals", asyncio.Event().wait)
+    writer = server.feed._writer.tables
     await server.apply_log([create_chunk(["old"], 1, users)], 1)
     if earlier_user_count:
         await server.apply_log([LogChunk(deletions=create_deletions(users[:earlier_user_count], 2))], 2)

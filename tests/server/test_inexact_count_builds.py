@@ -66,4 +66,4 @@ async def test_delayed_handshake_does_not_shift_the_times(cluster, monkeypatch):
     await sender.apply_log([create_chunk(["trend"], 1, SECOND_SHARD_USERS)], 1)
     receiver = await cluster.start_server(0)
     await receiver.wait_for_streams(1)
-    assert [stream._clock_difference for stream in receiver.feed._streams] == [0]
+    assert [stream._clock_difference for stream in receiver.feed.exchange._streams] == [0]

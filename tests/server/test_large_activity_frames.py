@@ -69,5 +69,5 @@ async def test_long_new_ids_shorten_a_frame(cluster, monkeypatch):
     for offset in range(1, 9):
         item_ids = [f"{offset}-{index:0240}" for index in range(4000)]
         await server.apply_log([create_chunk(item_ids, offset, SECOND_SHARD_USERS[offset : offset + 1])], offset)
-    frame = server.feed._writer.activity_log.read_frame(0)
+    frame = server.feed._writer.tables.activity_log.read_frame(0)
     assert 0 < len(frame.new_ids) < 16 << 20 and not frame.is_last

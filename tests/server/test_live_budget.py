@@ -135,7 +135,7 @@ async def test_attributes_request_no_build_if_the_last_one_could_not_hold_them(c
 
 async def test_activity_log_shrinks_to_its_share_and_counts_once_a_build_would_free_it(cluster):
     server = await cluster.start_server(1)
-    (log := server.feed._writer.activity_log).limit_complete_size(1000)
+    (log := server.feed._writer.tables.activity_log).limit_complete_size(1000)
     await server.apply_log([create_chunk(["seed"], 1, SECOND_SHARD_USERS[:1600])], 1)
     complete_size, event_bytes, server.now_ms = log.get_size(), server.feed.budget.get_event_bytes(), NOW_MS + 62_000
     await server.apply_log([], 2)

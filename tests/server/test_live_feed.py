@@ -21,6 +21,7 @@ from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from coengage.roles.server.feed import live_feed
 from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, ActivityService
+from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events
@@ -54,7 +55,7 @@ class Server:
         self.loaded, writable = (LoadedVersion(location, ServingConfig()) for _ in range(2))
         self.pacer, clock = Pacer(lambda: 0, 1), Mock(get_time_ms=lambda: self.now_ms)
         self.pacer.choose_thread_count = lambda: 2
-        resources = live_feed.FeedResources(
+        resources = FeedResources(
             cluster.event_weights,
             clock,
             self.pacer,
@@ -181,7 +182,7 @@ async def test_missing_stream_degrades_the_pool_but_does_not_delay_readiness(clu
 
     async def is_ready():
         await server.apply_log([], 1)
-        return not server.feed.has_late_stream(0) and not server.loaded.is_lagging()
+        return not server.feed.exchange.has_late_stream(0) and not server.loaded.is_lagging()
 
     await wait_until_async(is_ready, "readiness")
     assert server.loaded.is_pool_degraded()
@@ -235,7 +236,7 @@ async def test_backlog_of_small_blocks_is_split_into_frames(cluster):
     sender = await cluster.start_server(1)
     for offset in range(1, 9):
         await sender.apply_log([create_chunk(["trend"], offset, SECOND_SHARD_USERS[offset:][:1])], offset)
-    assert sender.feed._writer.activity_log.read_frame(1).end_offset == 4
+    assert sender.feed._writer.tables.activity_log.read_frame(1).end_offset == 4
     await (receiver := await cluster.start_server(0)).wait_for_streams(8)
     assert receiver.loaded.local_shard.live.counters.items.values["user_count"].sum() == 8
 
@@ -244,5 +245,5 @@ async def test_events_without_an_effect_are_not_broadcast(cluster):
     sender, users = await cluster.start_server(1), SECOND_SHARD_USERS[:5]
     await sender.apply_log([create_chunk(["ignored"], 1, users, event_type="unknown")], 1)
     await sender.apply_log([create_chunk(["trend"], 2, users, event_type=name) for name in ("unknown", "click")], 2)
-    frame = sender.feed._writer.activity_log.read_frame(0)
+    frame = sender.feed._writer.tables.activity_log.read_frame(0)
     assert len(frame.activities) == len(users) * activity_log.ACTIVITY_BYTES.itemsize

@@ -18,21 +18,21 @@ async def test_stream_is_late_until_it_reaches_the_first_log_read(cluster):  # n
 
     async def has_first_frame():
         await sender.apply_log([], 1)
-        return receiver.feed._streams[0].applied_offset == 1
+        return receiver.feed.exchange._streams[0].applied_offset == 1
 
     await receiver.apply_log([], 2)
     await wait_until_async(has_first_frame, "a frame")
-    assert receiver.loaded.is_pool_degraded() and receiver.feed.has_late_stream(MAX_LAG)
+    assert receiver.loaded.is_pool_degraded() and receiver.feed.exchange.has_late_stream(MAX_LAG)
     await sender.apply_log([], 2)
     await receiver.wait_for_streams(2)
-    assert not receiver.feed.has_late_stream(MAX_LAG)
+    assert not receiver.feed.exchange.has_late_stream(MAX_LAG)
 
 
 async def test_resumed_stream_is_not_unreachable_before_its_first_attempt(cluster, monkeypatch):  # noqa: F811
     receiver = await cluster.start_server(0)
 
     async def is_ready():
-        return not receiver.feed.has_late_stream(MAX_LAG)
+        return not receiver.feed.exchange.has_late_stream(MAX_LAG)
 
     await wait_until_async(is_ready, "an unreachable shard")
     receiver.feed.pause()
@@ -41,7 +41,7 @@ async def test_resumed_stream_is_not_unreachable_before_its_first_attempt(cluste
     receiver.feed.resume(1)
     await receiver.apply_log([], 1)
     await asyncio.sleep(0)
-    assert receiver.feed.has_late_stream(MAX_LAG)
+    assert receiver.feed.exchange.has_late_stream(MAX_LAG)
 
 
 async def test_peer_that_has_not_started_its_replay_is_reachable(cluster, monkeypatch):  # noqa: F811
@@ -59,12 +59,12 @@ async def test_peer_that_has_not_started_its_replay_is_reachable(cluster, monkey
     await receiver.apply_log([], 1)
 
     async def has_subscribed():
-        return sender.feed._sender.transports or receiver.feed._streams[0].is_unreachable
+        return sender.feed.exchange._sender.transports or receiver.feed.exchange._streams[0].is_unreachable
 
     await wait_until_async(has_subscribed, "the answer to the subscription")
     assert receiver.loaded.is_pool_degraded()
-    assert receiver.feed.has_late_stream(MAX_LAG)
+    assert receiver.feed.exchange.has_late_stream(MAX_LAG)
     sender.feed.resume(1)
     await sender.apply_log([], 1)
     await receiver.wait_for_streams(1)
-    assert not receiver.feed.has_late_stream(MAX_LAG)
+    assert not receiver.feed.exchange.has_late_stream(MAX_LAG)

@@ -14,7 +14,7 @@ from coengage.core.ids import hash_ids
 from coengage.core.slots import compute_slot
 from coengage.live import activity_log
 from coengage.live.pool import OWNER_MASK
-from coengage.live.writer import LiveWriter
+from coengage.live.table_writer import TableWriter
 from coengage.log.tail.tailer import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
@@ -97,12 +97,12 @@ class Simulation:
     async def wait_for_frames(self):
         async def has_all_frames():
             for server in self.read_offsets.keys() - self.senders.values():
-                for transport in list(server.feed._sender.transports):
+                for transport in list(server.feed.exchange._sender.transports):
                     transport.abort()
             return all(
                 stream.has_diverged or stream.applied_offset >= self.read_offsets[self.senders[stream.shard]]
                 for server in self.read_offsets
-                for stream in server.feed._streams
+                for stream in server.feed.exchange._streams
                 if server.feed._is_active.is_set() and self.senders[stream.shard].feed._is_active.is_set()
             )
 
@@ -172,7 +172,7 @@ async def test_responses_equal_those_of_a_log_without_the_deleted_users(cluster,
 
 async def test_failover_between_equal_replicas_rebuilds_nothing(cluster, monkeypatch):
     """Only the first replica has applied the events of the users that were deleted before the failover."""
-    monkeypatch.delattr(LiveWriter, "clear_activities")
+    monkeypatch.delattr(TableWriter, "clear_activities")
     first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS
     deletions = [LogChunk(deletions=create_deletions(ids, offset)) for ids, offset in ((users[:5], 2), (users[25:], 3))]
     await first.apply_log([create_chunk(["seed", "trend"], 1, users[:30]), deletions[0]], 2)
@@ -197,10 +197,10 @@ async def test_change_to_a_replica_that_loaded_after_a_deletion_sets_no_flag(clu
     )
 
     async def has_changed_replica():
-        return all(stream.has_diverged or stream.applied_offset == 2 for stream in receiver.feed._streams)
+        return all(stream.has_diverged or stream.applied_offset == 2 for stream in receiver.feed.exchange._streams)
 
     await wait_until_async(has_changed_replica, "the second replica's frame")
-    assert not receiver.feed._streams[0].has_diverged
+    assert not receiver.feed.exchange._streams[0].has_diverged
 
 
 async def test_responses_are_degraded_until_a_rebuild_is_complete(cluster):

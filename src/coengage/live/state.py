@@ -1,6 +1,5 @@
 """The layout of one server's live state for one version. All zeros is the empty state, so nobody initializes it."""
 
-import math
 import mmap
 import os
 from pathlib import Path
@@ -12,40 +11,27 @@ from numpy.typing import NDArray
 from coengage.index.shard_files import ShardFiles
 from coengage.jit.memory import (
     HUGE_PAGE_SIZE,
-    allocate_array,
     allocate_huge_pages,
     map_aligned_file,
     map_private_memory,
 )
-from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt32, get_size
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt32, get_size
 from coengage.live.counters import (
-    LEADER_BUCKET_COUNT,
-    LEADER_COUNT,
-    SCALE_COUNT,
     Counters,
-    ItemCounter,
     LiveClock,
 )
 from coengage.live.id_map import MAX_ARENA_SIZE, Arena, ArenaUsage, IdMap
 from coengage.live.item_queues import (
-    MAX_EVICTED_COUNT,
-    MAX_QUEUE_COUNT,
-    MAX_STAGED_COUNT,
-    QUEUE_LENGTH,
     ItemQueues,
-    QueueEntry,
 )
 from coengage.live.items import MAX_NEW_ITEM_COUNT, ItemTotals, LiveItems
-from coengage.live.pool import BLOCK_LENGTH, MAX_WINDOW, STRIPE_COUNT, Pool
-from coengage.live.pool_history import MAX_POOL_HISTORY_LENGTH, PoolEntry, PoolHistory
+from coengage.live.pool import Pool
+from coengage.live.pool_history import PoolHistory
+from coengage.live.table_layout import create_tables, describe_tables, round_up_to_power_of_two
 from coengage.retrieval.attributes.store import Attributes, create_attributes, describe_layout
 
 DEFAULT_LIVE_BYTES = 8 << 30
 MIN_ITEM_ARENA_SIZE = 8 << 30  # Every version holds all registered and hidden IDs, so `live_bytes` doesn't limit them.
-MAX_COUNTER_COUNT = 1 << 23
-_EXPECTED_NEW_ITEM_COUNT = 1 << 20
-_MIN_NEW_ITEM_QUEUE_COUNT = 2048
-MAX_UNCODED_CLUSTER_COUNT = 4096
 _ARENA_BYTES_PER_BUCKET = 2048
 _MIN_BYTES_PER_NEW_ITEM = 16
 
@@ -84,53 +70,22 @@ class LiveState(Struct):
     first_user_index: int
 
 
-def _round_up_to_power_of_two(count: int) -> int:
-    return 1 << (count - 1).bit_length()
-
-
-def get_item_queue_count(item_count: int) -> int:
-    return min(_round_up_to_power_of_two(item_count + _MIN_NEW_ITEM_QUEUE_COUNT), MAX_QUEUE_COUNT)
-
-
 def map_live_state(
     files: ShardFiles, shard: int, path: Path | None, pool_window: float, live_bytes: int
 ) -> tuple[LiveState, list[NDArray[np.uint8]]]:
     """Return the state in the file at `path`, or else in private memory, and the regions to prefault."""
     user_boundaries, item_count = files.common["user_boundaries"].tolist(), files.item_count
     user_count, arena_size = user_boundaries[shard + 1] - user_boundaries[shard], min(live_bytes, MAX_ARENA_SIZE)
-    pool = Pool(
-        block_count=min(max((1 << 18) // files.cluster_count, 8), 64),
-        branch_count=files.branch_count,
-        window=min(math.ceil(pool_window), MAX_WINDOW),
-        first_uncoded_cluster=files.cluster_count + -files.cluster_count % files.branch_count,
-        uncoded_cluster_count=min(files.cluster_count, MAX_UNCODED_CLUSTER_COUNT),
-    )
-    cluster_count = pool.first_uncoded_cluster + pool.uncoded_cluster_count
-    pool.queue_count = STRIPE_COUNT * cluster_count
-    word_count, bucket_count = BLOCK_LENGTH * pool.queue_count, arena_size // _ARENA_BYTES_PER_BUCKET
-    first_level_word_count = BLOCK_LENGTH * STRIPE_COUNT * math.ceil(cluster_count / files.branch_count)
+    bucket_count = arena_size // _ARENA_BYTES_PER_BUCKET
     item_arena_size = max(arena_size, MIN_ITEM_ARENA_SIZE)
     new_item_count = min(item_arena_size // _MIN_BYTES_PER_NEW_ITEM, MAX_NEW_ITEM_COUNT)
-    counter_count = min(_round_up_to_power_of_two(item_count + _EXPECTED_NEW_ITEM_COUNT), MAX_COUNTER_COUNT)
-    queue_count = get_item_queue_count(item_count)
-    queue_layout = int, QUEUE_LENGTH * queue_count, QUEUE_LENGTH * queue_count
-    user_bucket_count = _round_up_to_power_of_two(max(bucket_count, user_count // 2))
+    user_bucket_count = round_up_to_power_of_two(max(bucket_count, user_count // 2))
     attribute_layout = describe_layout(files, item_count + new_item_count, live_bytes)
     layout: dict[str, tuple[Any, int, int]] = {  # Element type, length, and the length that is accessed densely.
         **attribute_layout,
-        "words": (int, word_count * pool.block_count, word_count),
-        "owners": (UInt32, word_count * pool.block_count, word_count),
-        "first_level_words": (int, first_level_word_count, first_level_word_count),
-        "first_level_owners": (UInt32, first_level_word_count, first_level_word_count),
-        "counters": (ItemCounter, counter_count, min(item_count, counter_count)),
-        **dict.fromkeys(("queue_words", "queue_stamps"), queue_layout),
-        "version_parts": (ItemCounter, 1 + sum(len(counts.items) for counts in files.get_item_counts()), 0),
-        "evicted": (QueueEntry, MAX_EVICTED_COUNT, 0),
-        "pool_history": (PoolEntry, MAX_POOL_HISTORY_LENGTH, 0),
-        "leaders": (int, SCALE_COUNT * LEADER_COUNT, 0),
-        "floors": (Int32, SCALE_COUNT * LEADER_BUCKET_COUNT, 0),
+        **describe_tables(files, pool_window),
         "user_buckets": (UInt32, user_bucket_count, user_bucket_count if 64 * user_count > user_bucket_count else 0),
-        "item_buckets": (UInt32, _round_up_to_power_of_two(item_arena_size // _ARENA_BYTES_PER_BUCKET), 0),
+        "item_buckets": (UInt32, round_up_to_power_of_two(item_arena_size // _ARENA_BYTES_PER_BUCKET), 0),
         "new_positions": (UInt32, new_item_count, 0),
         **dict.fromkeys(("hidden", "orphaned"), (UInt8, (item_count + new_item_count) // 8 + 4, 0)),
         "blocked": (UInt8, (item_count + new_item_count) // 8 + 4, item_count // 8),  # Read for each result.
@@ -145,29 +100,12 @@ def map_live_state(
         {name: get_size(element) * np.array(lengths) for name, (element, *lengths) in layout.items()}, path
     )
     arrays: dict[str, Array[Any]] = {name: Array(layout[name][0], region) for name, region in regions.items()}
-    pool.words, pool.owners, pool.first_level_words = arrays["words"], arrays["owners"], arrays["first_level_words"]
-    pool.first_level_owners = arrays["first_level_owners"]
     arena, clock = Arena(data=arrays["arena"], usage=ArenaUsage(regions["ArenaUsage"])), LiveClock(regions["LiveClock"])
     item_arena = Arena(data=arrays["item_arena"], usage=ArenaUsage(regions["item_usage"]))
     state = LiveState(
         clock=clock,
         status=LiveStatus(regions["LiveStatus"]),
-        pool=pool,
-        pool_history=PoolHistory(entries=arrays["pool_history"], replay_flags=allocate_array(UInt8, pool.queue_count)),
-        counters=Counters(
-            clock=clock,
-            items=arrays["counters"],
-            needs_refill=allocate_array(UInt8, LEADER_BUCKET_COUNT),
-            **{name: arrays[name] for name in ("leaders", "floors", "blocked", "version_parts")},
-        ),
-        item_queues=ItemQueues(
-            queue_count=queue_count,
-            words=arrays["queue_words"],
-            stamps=arrays["queue_stamps"],
-            staged=allocate_array(QueueEntry, MAX_STAGED_COUNT),
-            evicted=arrays["evicted"],
-            has_emptied_cell=allocate_array(UInt8, queue_count),
-        ),
+        **create_tables(files, pool_window, clock, arrays),
         items=LiveItems(
             known_count=item_count,
             totals=ItemTotals(regions["ItemTotals"]),

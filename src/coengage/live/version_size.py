@@ -9,7 +9,8 @@ from coengage.jit.types import get_size
 from coengage.live.counters import ItemCounter
 from coengage.live.item_queues import QUEUE_LENGTH
 from coengage.live.pool import BLOCK_LENGTH, STRIPE_COUNT
-from coengage.live.state import MAX_COUNTER_COUNT, MAX_UNCODED_CLUSTER_COUNT, UserActivity, get_item_queue_count
+from coengage.live.state import UserActivity
+from coengage.live.table_layout import MAX_COUNTER_COUNT, MAX_UNCODED_CLUSTER_COUNT, get_item_queue_count
 
 PRIVATE_BYTES_PER_ITEM = 6  # In the writer's process: the counts of an item's live events and of their shards.
 _FIXED_BYTES = 32 << 20  # The buckets of new item IDs, and the rings of evicted entries.

@@ -53,7 +53,7 @@ class LocalEngine:
         with self._lock:
             for writer in self._writers:
                 writer.set_clock(now_ms)
-                writer.update_inexact_items()
+                writer.tables.update_inexact_items()
 
     def recommend(self, requests: Sequence[bytes | Request], now_ms: int) -> list[bytes]:
         """Return each request's JSON response."""
@@ -137,7 +137,7 @@ class LocalEngine:
             self.set_clock(now_ms)
             for writer in self._writers:
                 writer.apply_deletions(deletions)
-                writer.resolve_removals()
+                writer.tables.resolve_removals()
             self._broadcast_activities(now_ms)
 
     def _answer_messages(self, messages: dict[int, bytes]) -> dict[int, bytes]:
@@ -145,14 +145,14 @@ class LocalEngine:
 
     def _broadcast_activities(self, now_ms: int) -> None:
         for sender in self._writers:
-            sender.complete_offset(sys.maxsize)
+            sender.tables.complete_offset(sys.maxsize)
             for receiver in self._writers:
                 offset = -1
                 while offset < sys.maxsize:
-                    receiver.apply_frame(frame := sender.activity_log.read_frame(offset), now_ms)
+                    receiver.tables.apply_frame(frame := sender.tables.activity_log.read_frame(offset), now_ms)
                     offset = frame.end_offset
-            sender.activity_log.clear_blocks()
+            sender.tables.activity_log.clear_blocks()
         for writer in self._writers:
-            writer.update_inexact_items()
+            writer.tables.update_inexact_items()
         for engine in self.engines:
             engine.expire_trending()

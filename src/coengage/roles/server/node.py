@@ -26,7 +26,7 @@ from coengage.roles.server.app.storage_outage import StorageOutageCheck
 from coengage.roles.server.batching.interval import ARRIVAL_SUMS_BYTES
 from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, CONNECT_TIMEOUT, ActivityService
 from coengage.roles.server.feed.degradation import DegradationMonitor
-from coengage.roles.server.feed.live_feed import FeedResources
+from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.http.listener import open_listener
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.tls import read_public_certificate

@@ -14,7 +14,8 @@ from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
 from coengage.live.version_size import estimate_version_bytes
 from coengage.log.tail.tailer import LogTailer, Subscription
-from coengage.roles.server.feed.live_feed import FeedResources, LiveFeed
+from coengage.roles.server.feed.live_feed import LiveFeed
+from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.processes.process_pool import ProcessPool
 from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.versions.allocator import SharedFileAllocator
@@ -83,7 +84,7 @@ class VersionLoader:
             version_limit = self._memory.get_version_limit(estimate_version_bytes(manifest, shard))
             self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, resources, version_limit)
         self._image_paths[version] = image_path
-        self._feeds[image_path].accept_subscribers(version)  # A peer that gets 404 does not wait for this shard.
+        self._feeds[image_path].exchange.accept_subscribers(version)  # A peer that gets 404 does not wait for it.
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)
         await self._request_processes.load_version(files)
 
@@ -99,7 +100,9 @@ class VersionLoader:
         # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT
         max_lag = self._config.pool_max_lag / 2
-        while (loaded.get_log_lag() > max_lag or feed.has_late_stream(max_lag)) and time.monotonic() < deadline:
+        while (
+            loaded.get_log_lag() > max_lag or feed.exchange.has_late_stream(max_lag)
+        ) and time.monotonic() < deadline:
             await asyncio.sleep(0.02)
 
     async def unload(self, version: int) -> None:
