@@ -17,6 +17,7 @@ from coengage.core.files import describe_file
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions import image
 from coengage.roles.server.versions.allocator import SharedFileAllocator
+from coengage.roles.server.versions.disk_space import DiskSpace
 from coengage.roles.server.versions.files import VersionFiles
 
 FILE_SIZE = 32 << 20
@@ -37,12 +38,13 @@ async def measure_load(directory, gibibytes, byte_rate, is_prefetched):
     for file in files if is_prefetched else ():
         (directory / file.name).write_bytes(content)
     pacer = Pacer(lambda: 0, 3)
-    version_files, allocator = VersionFiles(directory, Mock(download=download), "", list), SharedFileAllocator(pacer, 1)
+    version_files = VersionFiles(DiskSpace(directory), Mock(download=download), "", list)
+    allocator = SharedFileAllocator(pacer, 1)
     fetch_files = partial(version_files.fetch_files, Mock(common_files=[], get_serving_files=lambda _: files), 0, [])
     start_time, start_cpu = time.monotonic(), time.process_time()
-    if not hasattr(image, "CopyFile"):
+    if not hasattr(image, "CheckFile"):
         await fetch_files()
-    async with image.create_image(files, fetch_files if hasattr(image, "CopyFile") else directory, pacer, allocator):
+    async with image.create_image(files, fetch_files if hasattr(image, "CheckFile") else directory, pacer, allocator):
         print(f"{time.monotonic() - start_time:.1f} s, {time.process_time() - start_cpu:.1f} s of CPU")
 
 

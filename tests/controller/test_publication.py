@@ -13,6 +13,7 @@ from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.etcd.client import Delete, EtcdClient, Put
+from coengage.live.version_size import estimate_version_bytes
 from coengage.publication import lease as version_lease
 from coengage.publication import switch
 from coengage.publication.commands import read_status
@@ -32,6 +33,7 @@ from coengage.roles.controller.leadership import LeadershipLostError, acquire_le
 from coengage.roles.server.versions import files as version_files
 from coengage.roles.server.versions import held_versions, shard_loader
 from coengage.roles.server.versions import reconciler as version_reconciler
+from coengage.roles.server.versions.disk_space import DiskSpace
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until, wait_until_async
@@ -154,6 +156,33 @@ async def test_files_of_two_versions_are_kept(cluster):
     for build_id in ("second", "third"):
         await cluster.publish_graph(build_id, shard_count=1)
     await wait_for(lambda: {path.name for path in server.directory.glob("*/")} == {"second", "third"}, "the cleanup")
+
+
+async def test_swaps_and_a_rollback_succeed_on_a_disk_that_holds_one_version(cluster, etcd, monkeypatch):
+    def read_free_bytes(directory):
+        return disk_bytes - sum(path.stat().st_size for path in directory.glob("*/**/*") if path.is_file())
+
+    async def download_file(file, path, sync):
+        if file.size > read_free_bytes(server.directory):
+            raise UnavailableError("no space left on device")
+        await download(file, path, sync=sync)
+
+    await cluster.store_graph("sample", shard_count=1)
+    manifest, download = await read_manifest(etcd, "sample"), cluster.files.download
+    disk_bytes = 1.1 * sum(file.size for file in manifest.get_serving_files(0))
+    monkeypatch.setattr(cluster.files, "download", download_file)
+    monkeypatch.setattr(version_reconciler, "DiskSpace", lambda path, _: DiskSpace(path, 0, read_free_bytes))
+    server = cluster.start_server("a", graph_bytes=estimate_version_bytes(manifest, 0))
+    for build_id in ("first", "second"):
+        await wait_for_version([server], await cluster.publish_graph(build_id, shard_count=1))
+    await cluster.loop.publish_graph(cluster.loop.publication.previous.graph)
+    await wait_for_version([server], 3)
+    await cluster.store_graph("failing", shard_count=1)
+    await etcd.txn([], puts := encode_manifest(await read_manifest(etcd, "failing"), is_partial=True))
+    await wait_for((server.directory / "failing/common").exists, "the prefetch")
+    await etcd.txn([], [Delete(put.key) for put in puts])
+    paths = [server.directory / file.name for file in (await read_manifest(etcd, "first")).get_serving_files(0)]
+    await wait_for(lambda: all(path.exists() for path in paths), "the current version's files to be restored")
 
 
 async def test_running_builds_files_are_prefetched_and_removed_if_it_fails(cluster, etcd):

@@ -15,6 +15,7 @@ from coengage.migrations.manifests import replicate_item_files
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
+from coengage.roles.server.versions.disk_space import DiskSpace
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.shard_loader import ShardLoader
 from tests.support.live_events import NOW_MS, create_deletions
@@ -31,7 +32,10 @@ def copy_fixture(name, directory):
 async def load_last_shard(manifest, directory):
     """Return the loaded manifest, and the format versions in the image."""
     pacer = Pacer(lambda: 0, process_count=1)
-    files, allocator = VersionFiles(directory, Mock(), "", list), SharedFileAllocator(pacer, refresh_interval=3600)
+    files, allocator = (
+        VersionFiles(DiskSpace(directory), Mock(), "", list),
+        SharedFileAllocator(pacer, refresh_interval=3600),
+    )
     loader = ShardLoader(files, pacer, allocator, AsyncMock(), standby_duration=0)
     loaded = await loader.load_shard(manifest, manifest.shard_count - 1, [], 0, 0)
     async with loaded.resources:

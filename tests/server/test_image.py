@@ -11,6 +11,7 @@ from coengage.index.shard_files import map_files
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions import image as shard_image
 from coengage.roles.server.versions.allocator import SharedFileAllocator
+from coengage.roles.server.versions.disk_space import DiskSpace
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.image import create_image
 from tests.support.waiting import wait_until_async
@@ -29,7 +30,7 @@ def open_image(tmp_path):
     def open_files(files, **file_sources):
         sources.update(file_sources)
         manifest = Mock(common_files=[], get_serving_files=lambda _: files)
-        version_files = VersionFiles(tmp_path, Mock(download=download), "", list)
+        version_files = VersionFiles(DiskSpace(tmp_path), Mock(download=download), "", list)
         allocator = SharedFileAllocator(pacer, refresh_interval=3600)
         return create_image(files, partial(version_files.fetch_files, manifest, 0, []), pacer, allocator)
 

@@ -20,8 +20,9 @@ from coengage.core.manifest import Manifest
 from coengage.core.tasks import get_path_lock, map_concurrently
 from coengage.index.shard_files import map_files
 from coengage.publication.store import decode_record, encode_record
+from coengage.roles.server.versions.disk_space import DiskSpace
 from coengage.roles.server.versions.download_plan import choose_relays
-from coengage.roles.server.versions.image import CopyFile
+from coengage.roles.server.versions.image import CheckFile
 from coengage.transport.files.client import FileClient
 
 CONCURRENT_DOWNLOADS = 8
@@ -33,12 +34,21 @@ _SAMPLE_RETRY_INTERVAL = 30.0
 logger = structlog.get_logger(__name__)
 
 
+async def verify_file(path: Path, file: FileReference) -> bool:
+    return await asyncio.to_thread(_is_intact, path, file)
+
+
+async def _has_size(path: Path, file: FileReference) -> bool:
+    return path.is_file() and path.stat().st_size == file.size
+
+
 class VersionFiles:
     def __init__(
-        self, directory: Path, client: FileClient, own_address: str, list_servers: Callable[[], list[str]]
+        self, disk: DiskSpace, client: FileClient, own_address: str, list_servers: Callable[[], list[str]]
     ) -> None:
         self._own_address, self._list_servers = own_address, list_servers
-        self.directory = directory
+        self._disk = disk
+        self.directory = directory = disk.directory
         self._client = client
         self._cut_times_path = directory / "cut-times.json"
         self._boot_id = read_boot_id()
@@ -47,11 +57,11 @@ class VersionFiles:
             path.unlink()
 
     async def fetch_files(
-        self, manifest: Manifest, shard: int, peers: Sequence[str], copy_file: CopyFile | None = None
+        self, manifest: Manifest, shard: int, peers: Sequence[str], check_file: CheckFile = _has_size
     ) -> None:
-        """Verify the local copy of each of the shard's files, and download the missing and corrupt ones.
+        """Download each of the shard's files that fails `check_file`, and check it again beside the other downloads.
 
-        With `copy_file`, that verifies each file as soon as it is on the disk, beside the remaining downloads.
+        The default reads no content, because a download is verified, and so is the later copy into the image.
         """
         files = manifest.get_serving_files(shard)
         relays = choose_relays(manifest.common_files, self._list_servers(), self._own_address)
@@ -69,43 +79,47 @@ class VersionFiles:
         async def fetch_file(file: FileReference) -> None:
             path = self.directory / file.name
             async with get_path_lock(path):  # A prefetch and a publication can need the same file.
-                if not await (copy_file(path, file) if copy_file else asyncio.to_thread(_is_intact, path, file)):
+                if not await check_file(path, file):
                     await download_file(path, file)
-                    if copy_file and not await copy_file(path, file):
+                    if not await check_file(path, file):
                         raise CorruptFileError(f"file {file.name} does not have checksum={file.checksum}")
 
         # In a random order, so that all servers don't read from the same worker at once.
         ordered_files = sorted(random.sample(files, len(files)), key=lambda file: file.name in relays)
-        await map_concurrently(fetch_file, ordered_files, _CONCURRENT_COPIES if copy_file else CONCURRENT_DOWNLOADS)
+        async with self._disk.claim_files(files):
+            await map_concurrently(fetch_file, ordered_files, _CONCURRENT_COPIES)
 
     async def fetch_list_sample(self, manifest: Manifest, peers: Sequence[str]) -> None:
         """Keep a copy for the quality gate, in case the workers lose theirs. Serving doesn't need it."""
         while manifest.models and (file := manifest.models.list_sample):
             with contextlib.suppress(CoengageError, OSError):
                 async with get_path_lock(path := self.directory / file.name):
-                    if not await asyncio.to_thread(_is_intact, path, file):
+                    if not await verify_file(path, file):
                         await self._client.download(replace(file, addresses=(*file.addresses, *peers)), path, sync=True)
                 return
             await asyncio.sleep(_SAMPLE_RETRY_INTERVAL)
 
     async def restore_files(self, files: Sequence[FileReference], image_path: Path) -> NoReturn:
-        """Rewrite each of `files` from their image whenever it is deleted or modified, for peers and restarts."""
+        """Rewrite each deleted or modified file from the image while the disk has room, for peers and restarts."""
         modification_times = {file: _get_modification_time(self.directory / file.name) for file in files}
 
         def restore_modified_files() -> None:
             for index, file in enumerate(files):
                 path = self.directory / file.name
                 modification_time = _get_modification_time(path)
+                if not modification_time and not self._disk.has_unclaimed_space(file.size):
+                    continue
                 if not modification_time or modification_time != modification_times[file]:
                     if not _is_intact(path, file):  # Another version may have the same files.
                         write_atomically(path, [map_files(files, image_path)[index]])
-                        logger.warning("restored a corrupt file", name=file.name)
+                        logger.warning("restored a missing or corrupt file", name=file.name)
                     modification_times[file] = modification_time
 
-        while True:
-            await asyncio.sleep(MODIFICATION_CHECK_INTERVAL * max(len(files) / _FILES_PER_INTERVAL, 1))
-            with contextlib.suppress(OSError):  # A full disk must not stop serving.
-                await asyncio.to_thread(restore_modified_files)
+        with self._disk.mark_loaded(files):
+            while True:
+                await asyncio.sleep(MODIFICATION_CHECK_INTERVAL * max(len(files) / _FILES_PER_INTERVAL, 1))
+                with contextlib.suppress(OSError):  # A full disk must not stop serving.
+                    await asyncio.to_thread(restore_modified_files)
 
     def delete_builds(self, keep: Collection[str]) -> None:
         """Start to remove the files of all builds but those in `keep`."""

@@ -16,7 +16,7 @@ from coengage.jit.memory import allocate_huge_pages, map_aligned_file
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 
-CopyFile = Callable[[Path, FileReference], Awaitable[bool]]  # It returns whether the path had the file's content.
+CheckFile = Callable[[Path, FileReference], Awaitable[bool]]  # It returns whether the path had the file's content.
 
 _CHUNK_SIZE = 1 << 20
 _EXTENT_SIZE = 32 << 20  # Of one call of `allocate_huge_pages`.
@@ -69,7 +69,7 @@ class _ImageWriter:
 @contextlib.asynccontextmanager
 async def create_image(
     files: Sequence[FileReference],
-    copy_all_files: Callable[[CopyFile], Awaitable[None]],
+    copy_all_files: Callable[[CheckFile], Awaitable[None]],
     pacer: Pacer,
     allocator: SharedFileAllocator,
 ) -> AsyncIterator[Path]:

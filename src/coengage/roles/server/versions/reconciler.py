@@ -23,6 +23,7 @@ from coengage.publication.records import PublicationState, ServerReport, Snapsho
 from coengage.publication.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
+from coengage.roles.server.versions.disk_space import DiskSpace
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.held_versions import HeldVersions, VersionHost
 from coengage.roles.server.versions.prefetch import Prefetcher
@@ -54,7 +55,8 @@ class VersionReconciler:
         self._clock = ClusterClock(config, files)
         self._shared = shared
         self._pacer = pacer
-        self._files = VersionFiles(directory, files, config.node.address, self._list_servers)
+        disk = DiskSpace(directory, config.node.reserved_disk_mib << 20)
+        self._files = VersionFiles(disk, files, config.node.address, self._list_servers)
         self._loader = ShardLoader(
             self._files, pacer, allocator, host.release_live_state, config.serving.standby_duration
         )

@@ -18,7 +18,7 @@ from coengage.index.shard_files import write_converted_files
 from coengage.index.validation import validate_shard
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
-from coengage.roles.server.versions.files import VersionFiles
+from coengage.roles.server.versions.files import VersionFiles, verify_file
 from coengage.roles.server.versions.image import create_image
 
 
@@ -64,7 +64,7 @@ class ShardLoader:
                     return standby._replace(resources=standby.resources.pop_all(), retraction_bound=retraction_bound)
             await standby.resources.aclose()
         if manifest.serving_format_version != FORMAT_VERSION:
-            await self.fetch_files(manifest, shard, peers)
+            await self._files.fetch_files(manifest, shard, peers, verify_file)
             manifest = await asyncio.to_thread(write_converted_files, manifest, shard, self._files.directory)
         files = manifest.get_serving_files(shard)
         if self._allocator.get_total_size() > max_other_bytes:
