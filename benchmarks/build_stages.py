@@ -21,6 +21,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
+from coengage.build.export import add_omitted_files
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
 from coengage.build.plan import get_partitions
@@ -126,6 +127,7 @@ def describe_lists(store, manifest):
     def get_files(table):
         return [file for file in manifest.export_files if Path(file.name).parent.name == table]
 
+    manifest = add_omitted_files(LocalExecutor(store, 4), manifest, ["neighbors"])
     occurrence_counts, empty_list_count = np.zeros(manifest.user_count, np.int64), 0
     for file in get_files("user-user-neighbors"):
         lists = read_lists(store, file)

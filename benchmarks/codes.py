@@ -15,6 +15,8 @@ import numpy as np
 import pyarrow as pa
 from scipy import sparse
 
+from coengage.build.executors.local_executor import LocalExecutor, LocalStore
+from coengage.build.export import add_omitted_files
 from coengage.build.local_build import build_locally
 from coengage.build.stages.indexes import Nodes
 from coengage.build.tables import restore_columns
@@ -104,6 +106,7 @@ def read_user_embeddings(manifest, directory):
     def map_table(name):
         return [map_arrays(directory / file.name) for file in manifest.export_files if f"/{name}/" in file.name]
 
+    manifest = add_omitted_files(LocalExecutor(LocalStore(directory, "export"), 4), manifest, ["embeddings"])
     ids = pa.chunked_array(restore_columns(Nodes, arrays).ids.to_arrow() for arrays in map_table("user-nodes"))
     vectors = np.concatenate([arrays["vectors"] for arrays in map_table("user-embeddings")])
     return vectors[np.argsort(ids.cast(pa.string()).cast(pa.int64()))].astype(np.float32)

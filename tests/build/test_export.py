@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
-from coengage.build.export import GraphExport, add_item_user_neighbors
+from coengage.build.export import GraphExport, add_omitted_files
 from coengage.build.local_build import build_locally
 from coengage.cli.export import TABLES
 from coengage.config import Config, parse_config
@@ -15,8 +15,8 @@ class CustomEncoder(NeighborEncoder):
     pass
 
 
-def complete_manifest(manifest, directory):
-    return add_item_user_neighbors(LocalExecutor(LocalStore(directory, "export"), 2), manifest)
+def complete_manifest(manifest, directory, tables=TABLES):
+    return add_omitted_files(LocalExecutor(LocalStore(directory, "export"), 2), manifest, tables)
 
 
 @pytest.fixture(scope="module")
@@ -61,9 +61,9 @@ def test_records_are_the_join_of_edges_and_neighbors(database, side):
     assert query_rows(database, actual) == query_rows(database, expected)
 
 
-def test_export_computes_the_lists_that_only_a_custom_encoder_reads(tmp_path):
+def test_export_computes_the_embeddings_that_a_build_stores_only_for_a_custom_encoder(tmp_path):
     def list_checksums(manifest):
-        return [file.checksum for file in manifest.export_files if "/item-user-neighbors/" in file.name]
+        return sorted(file.checksum for file in manifest.export_files if "-embeddings/" in file.name)
 
     events, ranking = create_topic_events(300, 60, 30_000), {"restart_probability": 0.4, "tune": False}
     configs = (
@@ -73,8 +73,9 @@ def test_export_computes_the_lists_that_only_a_custom_encoder_reads(tmp_path):
         build_locally(events, parse_config(config), tmp_path / str(index)) for index, config in enumerate(configs)
     )
     assert not list_checksums(default) and len(list_checksums(custom)) > 1
-    assert list_checksums(complete_manifest(default, tmp_path / "0")) == list_checksums(custom)
-    assert complete_manifest(custom, tmp_path / "1") == custom
+    assert list_checksums(complete_manifest(default, tmp_path / "0", ["embeddings"])) == list_checksums(custom)
+    assert complete_manifest(custom, tmp_path / "1", ["embeddings"]) == custom
+    assert complete_manifest(default, tmp_path / "0", ["edges", "codes"]) == default
 
 
 def test_embeddings_have_unit_length_and_codes_have_levels(database):

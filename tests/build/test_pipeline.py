@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
-from coengage.build.export import add_item_user_neighbors
+from coengage.build.export import add_omitted_files
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import STAGE_SHARES, build_graph
 from coengage.build.stages.edges import get_table_name
@@ -55,7 +55,7 @@ def default_build(tmp_path_factory):
 
 def test_partitioned_stages_equal_one_block(tmp_path):
     manifest = run_build(tmp_path, EVENTS, {"build": {"task_memory": "2MiB"}})
-    manifest = add_item_user_neighbors(LocalExecutor(LocalStore(tmp_path, "export"), 2), manifest)
+    manifest = add_omitted_files(LocalExecutor(LocalStore(tmp_path, "export"), 2), manifest, ["neighbors"])
     aggregate = aggregate_table(EVENTS, manifest.event_weights)
     graph = build_typed_graph(aggregate.histories, manifest.ranking, SMALL_SAMPLING, SMALL_LISTS)
 

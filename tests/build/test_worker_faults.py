@@ -76,7 +76,7 @@ def test_export_command_reads_the_workers_files_and_overwrites_nothing(cluster, 
 
 
 def test_export_without_any_copy_of_a_file_names_the_cause_and_remedy(cluster, tmp_path):
-    for path in cluster.data_directory.glob("worker-*/files/*/user-embeddings/0*"):
+    for path in cluster.data_directory.glob("worker-*/files/*/user-codes/0*"):
         path.unlink()
     arguments = "export", "--output-directory", tmp_path, "--table", "codes"
     result = run_cli(*arguments, "--url", cluster.url)

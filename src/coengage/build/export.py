@@ -1,9 +1,10 @@
-"""Converts a build's export files to Parquet, in batches of bounded size."""
+"""Converts a build's export files to Parquet, in batches of bounded size, and computes the tables that they omit."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from pathlib import Path, PurePosixPath
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -12,11 +13,20 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import RowFiles, Store
 from coengage.build.executors.local_executor import LocalExecutor
-from coengage.build.stages.codes import Embeddings
+from coengage.build.stages.codes import write_embeddings
 from coengage.build.stages.edges import get_table_name, read_source_nodes
 from coengage.build.stages.indexes import Nodes
-from coengage.build.stages.models import Codebook
-from coengage.build.tables import fetch_rows, restore_columns, select_columns, split_rows, write_columns, write_lists
+from coengage.build.stages.models import Codebook, create_encoder_features
+from coengage.build.tables import (
+    fetch_rows,
+    read_lists,
+    read_pieces,
+    restore_columns,
+    split_rows,
+    write_columns,
+    write_lists,
+)
+from coengage.config.build import BuildConfig
 from coengage.core.array_file import Arrays, map_arrays
 from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest
@@ -27,13 +37,12 @@ from coengage.graph.packing import concatenate_rows, unpack_lists
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
 from coengage.graph.products import Operand
 from coengage.graph.sorting import find_distinct
+from coengage.model.interface import Encoder, encode_nodes, restore_encoder
 from coengage.model.quantizer import NO_CODE
 
 Indexes = NDArray[np.int64]  # Sorted and distinct.
 Batch = dict[str, pa.Array]
 
-NEIGHBOR_TABLES = frozenset({"records", "neighbors"})
-_ITEM_USER_NEIGHBORS = get_table_name(NodeType.ITEM, NodeType.USER, "neighbors")
 _NODE_BATCH_SIZE = 8192
 _EDGE_BATCH_SIZE = 32_768
 
@@ -71,28 +80,47 @@ class _StoredGraph:
         return read_source_nodes(store, node_type, first_index, self.node_files[task], edges)
 
 
-def _write_user_transitions(store: Store, graph: _StoredGraph, task: int) -> FileReference:
-    rows = pack_transitions(graph.read_nodes(store, task), graph.budget)[NodeType.USER]
-    return write_columns(store, "user-transitions", task, rows)
+def _write_transitions(store: Store, inputs: tuple[_StoredGraph, NodeType], task: int) -> FileReference:
+    graph, target_type = inputs
+    rows = pack_transitions(graph.read_nodes(store, task), graph.budget)[target_type]
+    return write_columns(store, "transitions", task, rows)
 
 
-def _write_item_user_neighbors(store: Store, inputs: tuple[_StoredGraph, RowFiles], partition: int) -> FileReference:
-    graph, transitions = inputs
-    nodes, user_count = graph.read_nodes(store, graph.partition_count + partition), graph.manifest.user_count
-    operand = Operand(partial(fetch_rows, store, transitions, graph.boundaries), user_count)
-    restart_probability = graph.manifest.ranking.restart_probability
-    lists = compute_pagerank(nodes, NodeType.USER, operand, user_count, restart_probability, graph.budget)
-    return write_lists(store, _ITEM_USER_NEIGHBORS, partition, lists)
+def _write_neighbors(store: Store, inputs: tuple[_StoredGraph, NodeType, RowFiles], task: int) -> FileReference:
+    graph, target_type, transitions = inputs
+    nodes, manifest = graph.read_nodes(store, task), graph.manifest
+    column_count = (manifest.user_count, manifest.item_count)[target_type]
+    operand = Operand(partial(fetch_rows, store, transitions, graph.boundaries), column_count)
+    restart_probability = manifest.ranking.restart_probability
+    lists = compute_pagerank(nodes, target_type, operand, manifest.user_count, restart_probability, graph.budget)
+    name = get_table_name(nodes.node_type, target_type, "neighbors")
+    return write_lists(store, name, task % graph.partition_count, lists)
 
 
-def add_item_user_neighbors(executor: LocalExecutor, manifest: Manifest) -> Manifest:
-    """Compute the lists that a build omits unless its encoder reads them. NEIGHBOR_TABLES need them."""
-    if _list_table_files(manifest, _ITEM_USER_NEIGHBORS):
+def _embed_nodes(store: Store, inputs: tuple[_StoredGraph, Encoder, list[FileReference]], task: int) -> FileReference:
+    graph, encoder, item_neighbors = inputs
+    node_type, indexes, degrees, _ = graph.read_nodes(store, task)
+    lists = read_lists(store, item_neighbors[task])
+    features = create_encoder_features(BuildConfig(), node_type, indexes, degrees, lambda _: lists)
+    return write_embeddings(store, node_type, task % graph.partition_count, encode_nodes(encoder, features))
+
+
+def add_omitted_files(executor: LocalExecutor, manifest: Manifest, tables: Collection[str]) -> Manifest:
+    """Compute the PageRank lists and embeddings that `tables` need. Releases up to 0.5.1 stored them."""
+    if _list_table_files(manifest, get_table_name(NodeType.ITEM, NodeType.USER, "neighbors")):
         return manifest
-    graph = _StoredGraph(executor.store, manifest)
-    transitions = RowFiles(executor.run_stage("transitions", _write_user_transitions, graph, len(graph.node_files)))
-    files = executor.run_stage("pagerank", _write_item_user_neighbors, (graph, transitions), graph.partition_count)
-    executor.store.delete_files(transitions.files)
+    graph, neighbors = _StoredGraph(executor.store, manifest), {}
+    task_count = len(graph.node_files)
+    lacks_embeddings = "embeddings" in tables and not _list_table_files(manifest, "user-embeddings")
+    for target_type in NodeType if {"records", "neighbors"} & set(tables) else [NodeType.ITEM] * lacks_embeddings:
+        transitions = RowFiles(executor.run_stage("transitions", _write_transitions, (graph, target_type), task_count))
+        inputs = graph, target_type, transitions
+        neighbors[target_type] = executor.run_stage("pagerank", _write_neighbors, inputs, task_count)
+        executor.store.delete_files(transitions.files)
+    files = [file for typed_files in neighbors.values() for file in typed_files]
+    if lacks_embeddings:
+        encoder = restore_encoder(BuildConfig(), read_pieces(executor.store, _list_table_files(manifest, "encoder")))
+        files += executor.run_stage("encode", _embed_nodes, (graph, encoder, neighbors[NodeType.ITEM]), task_count)
     return manifest.model_copy(update={"export_files": manifest.export_files + files})
 
 
@@ -201,17 +229,18 @@ class GraphExport:
     def _generate_neighbors(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
         yield self._read_features(node_type, indexes, None)
 
-    def _read_embeddings(self, node_type: NodeType, indexes: Indexes) -> Embeddings:
+    def _read_column(self, node_type: NodeType, indexes: Indexes, kind: str, name: str) -> NDArray[Any]:
         [(partition, rows)] = split_rows(indexes, self._boundaries[node_type])
-        return select_columns(Embeddings(**self._map_file(f"{node_type.name}-embeddings", partition)), rows)
+        return self._map_file(f"{node_type.name}-{kind}", partition)[name][rows]
 
     def _generate_embeddings(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
-        vectors = self._read_embeddings(node_type, indexes).vectors
+        vectors = self._read_column(node_type, indexes, "embeddings", "vectors")
         column = pa.FixedSizeListArray.from_arrays(vectors.astype(np.float32).ravel(), vectors.shape[1])
         yield self._read_nodes(node_type, indexes) | {"embedding": column}
 
     def _generate_codes(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
-        codes = self._read_embeddings(node_type, indexes).codes
+        kind = "codes" if "user-codes" in self._paths else "embeddings"  # The latter up to release 0.5.1.
+        codes = self._read_column(node_type, indexes, kind, "codes").reshape(len(indexes), -1)[:, 0].copy()
         _, branch_count, _ = Codebook(**self._map_file("second-level", 0)).centroids.shape
         first_level, second_level = np.divmod(codes, branch_count)
         columns = {"code": codes, "first_level": first_level, "second_level": second_level}

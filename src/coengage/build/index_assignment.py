@@ -60,7 +60,6 @@ def _assign_indexes(
         IndexInputs(aggregates, config.ranking, sampling, events.rule.cut_time_ms),
         partition_count,
     )
-    executor.store.delete_files([result.reports for result in aggregates])
 
     user_boundaries = compute_offsets([result.user_count for result in aggregates])
     item_boundaries = compute_offsets([result.item_count for result in indexes])

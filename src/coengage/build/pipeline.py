@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
+from itertools import chain
 
 from threadpoolctl import threadpool_limits
 
@@ -16,9 +18,12 @@ from coengage.build.plan import split_evenly
 from coengage.build.stages.codes import (
     ClusterInputs,
     EncodeInputs,
-    encode_slots,
+    EncodeResult,
+    IdInputs,
+    encode_partition,
     get_cluster_boundaries,
     write_cluster_lists,
+    write_id_tables,
 )
 from coengage.build.stages.edges import (
     GraphFiles,
@@ -29,14 +34,13 @@ from coengage.build.stages.edges import (
     UserJoinInputs,
     join_items,
     join_users,
-    rank_partition,
     sample_partition,
 )
 from coengage.build.stages.indexes import (
     combine_retained_events,
 )
 from coengage.build.stages.item_lists import ItemListInputs, choose_min_priority, write_item_lists
-from coengage.build.stages.lists import CommonInputs, ListInputs, ListResult, write_common_file, write_list_files
+from coengage.build.stages.lists import CommonInputs, ListInputs, ListResult, rank_partition, write_common_file
 from coengage.build.stages.models import (
     MAX_MODEL_TASKS,
     CodebookInputs,
@@ -54,11 +58,12 @@ from coengage.build.stages.models import (
 from coengage.build.stages.quality import QualityInputs, measure_quality
 from coengage.build.tuning.planning import HoldoutCache, plan_tuning
 from coengage.config import Config
-from coengage.config.events import get_weight_unit, list_engagement_types
+from coengage.config.events import list_engagement_types
 from coengage.config.ranking import StoredRanking
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.attribute_records import AttributeRecords
 from coengage.core.cluster_counts import get_level_sizes
+from coengage.core.files import FileReference
 from coengage.core.manifest import Manifest, ModelFiles, VersionMemory
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
@@ -76,15 +81,16 @@ STAGE_SHARES = {
     "sample": 0.1,
     "item-edges": 0.2,
     "user-edges": 0.04,
-    "pagerank": 0.2,
+    "pagerank": 0.23,
     "records": 0.01,
     "train": 0.06,
     "residuals": 0.01,
     "codebooks": 0.01,
-    "lists": 0.03,
     "common": 0.01,
     "quality": 0.0,
-    "encode": 0.1,
+    "encode": 0.09,
+    "user-ids": 0.005,
+    "item-ids": 0.005,
     "clusters": 0.02,
     "item-lists": 0.01,
 }
@@ -98,13 +104,13 @@ def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[Gr
     plan, aggregates, indexes = inputs.plan, inputs.aggregates, inputs.indexes
     task_count, delete_files = plan.partition_count, executor.store.delete_files
     samples = executor.run_stage("sample", sample_partition, inputs, task_count)
-    delete_files([result.features for result in indexes])
     segments = [sample.segments for sample in samples]
     reads_per_row = sum(sample.referenced_bytes for sample in samples) / sum(file.size for file in segments)
     executor.broadcast_files(segments, reads_per_row)
     item_inputs = ItemJoinInputs(plan, [result.nodes for result in indexes], samples)
     item_joins = executor.run_stage("item-edges", join_items, item_inputs, task_count)
-    delete_files(segments + [sample.engagements for sample in samples])
+    shuffles = [sample.engagements for sample in samples] + [result.features for result in indexes]
+    delete_files(shuffles + [result.reports for result in aggregates] + segments)
     user_inputs = UserJoinInputs(plan, [result.nodes for result in aggregates], samples, item_joins)
     user_graphs = executor.run_stage("user-edges", join_users, user_inputs, task_count)
     delete_files([sample.window_references for sample in samples] + [join.windows for join in item_joins])
@@ -139,32 +145,46 @@ def _write_common(executor: Executor, inputs: CommonInputs, parts: ManifestParts
 
 
 def _write_item_lists(
-    executor: Executor, inputs: ItemListInputs, lists: Sequence[ListResult], parts: ManifestParts
+    executor: Executor, inputs: ListInputs, ranks: Sequence[ListResult], parts: ManifestParts
 ) -> None:
     """The lists get the memory that all other serving files leave, so this stage is the last."""
-    word_counts = [part.item_word_counts for part in lists]
-    inputs = inputs._replace(min_priority=choose_min_priority(inputs.plan, word_counts, parts.derive_list_budget()))
+    word_counts = [rank.item_word_counts for rank in ranks]
+    min_priority = choose_min_priority(inputs.plan, word_counts, parts.derive_list_budget())
+    list_inputs = ItemListInputs(inputs.plan, _list_item_neighbors(ranks), inputs.statistics, min_priority)
     files, kept_counts, counts = zip(
-        *executor.run_stage("item-lists", write_item_lists, inputs, len(lists)), strict=True
+        *executor.run_stage("item-lists", write_item_lists, list_inputs, len(ranks)), strict=True
     )
     list_share = sum(kept_counts) / sum(counts) if any(counts) else 1.0
     parts.header = parts.header.model_copy(update={"replicated_list_share": list_share})
     parts.add_serving_files("item-lists", common=files)
-    executor.store.delete_files(inputs.statistics)
+
+
+def _list_item_neighbors(ranks: Sequence[ListResult]) -> list[FileReference]:
+    return [rank.neighbors[NodeType.ITEM][NodeType.ITEM] for rank in ranks]
+
+
+def _write_ids(
+    executor: Executor, inputs: ListInputs, results: Sequence[EncodeResult], parts: ManifestParts, node_type: NodeType
+) -> None:
+    stage, is_sharded = f"{node_type.name.lower()}-ids", node_type == NodeType.USER
+    nodes = [graph.nodes for graph in inputs.graph.graphs[node_type]]
+    codes = [result.codes[node_type] for result in results]
+    id_inputs = IdInputs(inputs.plan, node_type, inputs.shard_count if is_sharded else 1, nodes, codes)
+    files = list(chain(*executor.run_stage(stage, write_id_tables, id_inputs, min(len(nodes), SLOT_COUNT))))
+    if is_sharded:
+        parts.add_serving_files(stage, sharded=files)
+    else:
+        parts.add_serving_files(stage, common=[part.file for part in files])
 
 
 def _write_codes(executor: Executor, inputs: EncodeInputs, parts: ManifestParts) -> None:
-    plan, models = inputs.graph.plan, inputs.models
-    results = executor.run_stage("encode", encode_slots, inputs, min(plan.partition_count, SLOT_COUNT))
-    executor.store.delete_files([file for files in inputs.graph.histories for file in files])
-    parts.models = models.files
-    parts.export_files += [file for part in results for file in part.embeddings]
-    parts.export_files += [models.files.first_level, *models.files.second_level]
-    user_ids, item_ids = ([file for part in results for file in part.ids[node_type]] for node_type in NodeType)
-    parts.add_serving_files("user-ids", sharded=user_ids)
-    parts.add_serving_files("item-ids", common=[part.file for part in item_ids])
+    plan, models = inputs.graph.plan, inputs.models.files
+    results = executor.run_stage("encode", encode_partition, inputs, plan.partition_count)
+    parts.models = models
+    parts.export_files += [file for part in results for file in (*part.codes, *part.embeddings)]
+    parts.export_files += [*models.encoder, models.first_level, *models.second_level]
 
-    terms = [file for part in results for file in part.cluster_terms]
+    terms = [part.cluster_terms for part in results]
     boundaries = get_cluster_boundaries(terms)
     cluster_inputs = ClusterInputs(
         RowFiles([part.file for part in terms]),
@@ -172,7 +192,10 @@ def _write_codes(executor: Executor, inputs: EncodeInputs, parts: ManifestParts)
         plan.lists.cluster_items,
         plan.get_node_count(NodeType.ITEM),
     )
-    cluster_lists = executor.run_stage("clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1)
+    with ThreadPoolExecutor(len(NodeType)) as pool:
+        id_stages = pool.map(partial(_write_ids, executor, inputs.graph, results, parts), NodeType)
+        cluster_lists = executor.run_stage("clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1)
+        list(id_stages)
     parts.add_serving_files("clusters", common=cluster_lists)
     executor.store.delete_files(cluster_inputs.terms.files)
 
@@ -189,22 +212,16 @@ def _write_outputs(
     graphs, histories = _build_edges(executor, inputs)
     all_graphs = [graph for typed_graphs in graphs for graph in typed_graphs]
     parts.export_files += [file for graph in all_graphs for file in (graph.nodes, *graph.edges)]
-    with ThreadPoolExecutor(2) as pool:
+    statistics = [result.statistics for result in inputs.indexes]
+    list_inputs = ListInputs(PageRankInputs(plan, graphs), parts.shard_count, histories, statistics)
+    with ThreadPoolExecutor(3) as pool:
         training = None
         if sum(map(plan.get_node_count, NodeType)) >= MIN_EARLY_TRAINING_NODES:
             training = pool.submit(_train_models, executor, RecordInputs(plan, graphs, None), previous_models)
-        ranks = executor.run_stage("pagerank", rank_partition, PageRankInputs(plan, graphs), plan.partition_count)
-        parts.export_files += [file for rank in ranks for files in rank.neighbors for file in files.values()]
+        ranks = executor.run_stage("pagerank", rank_partition, list_inputs, plan.partition_count)
         training = training or pool.submit(_train_models, executor, RecordInputs(plan, graphs, ranks), previous_models)
 
-        nodes = [[graph.nodes for graph in typed_graphs] for typed_graphs in graphs]
-        item_neighbors = [rank.neighbors[NodeType.ITEM][NodeType.ITEM] for rank in ranks]
-        item_lists = ItemListInputs(plan, item_neighbors, [result.statistics for result in inputs.indexes])
-        list_inputs = ListInputs(
-            plan, parts.shard_count, get_weight_unit(parts.header.event_weights), nodes, histories, ranks, item_lists
-        )
-        lists = executor.run_stage("lists", write_list_files, list_inputs, plan.partition_count)
-        user_files = [file for part in lists for file in part.users]
+        user_files = [file for rank in ranks for file in rank.users]
         parts.add_serving_files("user-lists", sharded=user_files)
         popular, trends = zip(*((result.popular, result.trends) for result in inputs.indexes), strict=True)
         common_inputs = CommonInputs(plan, parts.shard_count, user_files, popular, trends)
@@ -212,18 +229,17 @@ def _write_outputs(
         item_ids = RowFiles([graph.ids for graph in graphs[NodeType.ITEM]])
         if served_sample := previous_models.list_sample if previous_models else None:
             served_sample = replace(served_sample, addresses=(*served_sample.addresses, *server_addresses))
-        quality_inputs = QualityInputs(list_inputs, item_ids, served_sample)
-        [(list_sample, quality)] = executor.run_stage("quality", measure_quality, quality_inputs, 1)
+        quality_inputs = QualityInputs(list_inputs, RowFiles(_list_item_neighbors(ranks)), item_ids, served_sample)
+        quality = pool.submit(executor.run_stage, "quality", measure_quality, quality_inputs, 1)
 
-        models = training.result()
-        executor.store.delete_files(
-            [file for graph in all_graphs for file in (*graph.transitions, graph.degrees, graph.sampled_edges)]
-        )
-        _write_codes(executor, EncodeInputs(list_inputs, models, RecordInputs(plan, graphs, None)), parts)
+        encode_inputs = EncodeInputs(list_inputs, ranks, training.result(), RecordInputs(plan, graphs, None))
+        _write_codes(executor, encode_inputs, parts)
         common.result()
-    _write_item_lists(executor, item_lists, lists, parts)
-    parts.add_quality(list_sample, quality)
-    executor.store.delete_files([graph.ids for graph in all_graphs])
+        _write_item_lists(executor, list_inputs, ranks, parts)
+        parts.add_quality(*quality.result()[0])
+    neighbors = [file for rank in ranks for files in rank.neighbors for file in files.values()]
+    operands = [(*graph.transitions, graph.degrees, graph.ids, graph.sampled_edges) for graph in all_graphs]
+    executor.store.delete_files([*neighbors, *statistics, *chain(*histories, *operands)])
 
 
 def build_graph(

@@ -9,7 +9,7 @@ from urllib.parse import quote
 import click
 
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
-from coengage.build.export import NEIGHBOR_TABLES, GraphExport, add_item_user_neighbors
+from coengage.build.export import GraphExport, add_omitted_files
 from coengage.cli.options import json_option, pass_client
 from coengage.cli.output import create_progress, print_json, print_table
 from coengage.cli.output_location import list_output_names, stage_output
@@ -62,9 +62,8 @@ def _write_tables(
     with create_progress() as progress, ThreadPoolExecutor(thread_count) as pool:
         downloads = pool.map(partial(download_file, client, file_directory), files)
         list(progress.track(downloads, len(files), description="download"))
-        if NEIGHBOR_TABLES.intersection(tables):
-            executor = LocalExecutor(LocalStore(file_directory, "export"), thread_count)
-            manifest = add_item_user_neighbors(executor, manifest)
+        executor = LocalExecutor(LocalStore(file_directory, "export"), thread_count)
+        manifest = add_omitted_files(executor, manifest, tables)
         export = GraphExport(manifest, file_directory, record_neighbor_count)
         partitions = range(export.partition_count)
         for table in tables:

@@ -1,15 +1,18 @@
 """The stages that assign codes, and write the serving files that depend on them."""
 
+import threading
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coengage.build.executor import RowFiles, Store
+from coengage.build.plan import Plan, find_overlapping_parts
 from coengage.build.stages.edges import read_histories
 from coengage.build.stages.indexes import Nodes
-from coengage.build.stages.lists import ListInputs, ShardFile, split_shards
+from coengage.build.stages.lists import ListInputs, ListResult, ShardFile, split_shards
 from coengage.build.stages.models import (
     Models,
     RecordInputs,
@@ -22,6 +25,7 @@ from coengage.build.tables import (
     fetch_common_rows,
     read_columns,
     read_lists,
+    restore_columns,
     select_columns,
     slice_ids,
     write_columns,
@@ -31,7 +35,7 @@ from coengage.config.ranking import RankingConfig
 from coengage.core.files import FileReference
 from coengage.core.ids import hash_rows
 from coengage.core.row_gather import copy_rows
-from coengage.core.rows import NeighborLists
+from coengage.core.rows import NeighborLists, Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import SamplingBudget
@@ -50,12 +54,17 @@ from coengage.index.encoders import (
     encode_user_ids,
 )
 from coengage.model.interface import Encoder, encode_nodes
-from coengage.model.quantizer import NO_CODE, assign_item_codes, assign_user_codes
+from coengage.model.quantizer import NO_CODE, Quantizer, assign_item_codes, assign_user_codes
+
+_MODEL_LOCK = threading.Lock()
 
 
 class Embeddings(NamedTuple):
     vectors: NDArray[np.float16]
-    codes: NDArray[np.uint32]
+
+
+class Codes(NamedTuple):
+    codes: NDArray[np.uint32]  # A user has a row, which starts with the home cluster.
 
 
 class ClusterTerms(NamedTuple):
@@ -64,10 +73,23 @@ class ClusterTerms(NamedTuple):
     weights: NDArray[np.float32]
 
 
-class EncodeInputs(NamedTuple):
+@dataclass(frozen=True)
+class EncodeInputs:
     graph: ListInputs
+    ranks: Sequence[ListResult]
     models: Models
     records: RecordInputs
+    _loaded_models: list[tuple[Encoder | None, Quantizer]] = field(default_factory=list)
+
+    def load_models(self, store: Store) -> tuple[Encoder, Quantizer]:
+        """A worker's tasks share one copy, except of a custom encoder, which need not be thread-safe."""
+        plan, files = self.graph.plan, self.models.files
+        with _MODEL_LOCK:
+            if not self._loaded_models:
+                encoder = None if plan.config.has_custom_encoder else read_encoder(store, plan, files.encoder)
+                self._loaded_models.append((encoder, read_quantizer(store, files)))
+        [(encoder, quantizer)] = self._loaded_models
+        return encoder or read_encoder(store, plan, files.encoder), quantizer
 
 
 class TermFile(NamedTuple):
@@ -76,9 +98,9 @@ class TermFile(NamedTuple):
 
 
 class EncodeResult(NamedTuple):
-    ids: list[list[ShardFile]]  # By NodeType.
-    embeddings: list[FileReference]
-    cluster_terms: list[TermFile]
+    codes: list[FileReference]  # By NodeType.
+    embeddings: list[FileReference]  # Only those of a custom encoder, which an export can't run.
+    cluster_terms: TermFile
 
 
 def get_cluster_boundaries(terms: Sequence[TermFile]) -> NDArray[np.int64]:
@@ -116,62 +138,60 @@ def _write_cluster_terms(store: Store, inputs: EncodeInputs, codes: NDArray[np.u
     return TermFile(write_lists(store, "cluster-terms", partition, lists), boundaries)
 
 
-def _embed_partition(
-    store: Store, inputs: EncodeInputs, encoder: Encoder, node_type: NodeType, partition: int
-) -> tuple[Nodes, NDArray[np.float32]]:
-    """Return a partition's nodes and their embeddings."""
-    graph = inputs.graph
-    nodes = read_columns(store, graph.nodes[node_type][partition], Nodes)
-    files, indexes = graph.ranks[partition].neighbors[node_type], graph.plan.get_indexes(node_type, partition)
-    features = create_encoder_features(
-        graph.plan.config, node_type, indexes, nodes.degrees, lambda target: read_lists(store, files[target])
-    )
-    return nodes, encode_nodes(encoder, add_node_ids(store, inputs.records, features))
-
-
-def _write_id_files(
-    store: Store, graph: ListInputs, node_type: NodeType, partitions: range, nodes: Nodes, codes: NDArray[np.uint32]
-) -> list[ShardFile]:
-    (ids, degrees), first_partition, files = nodes, partitions[0], []
-    codes[degrees == 0] = NO_CODE
-    for shard, start, end in split_shards(ids, graph.shard_count if node_type == NodeType.USER else 1):
-        part = (
-            graph.plan.get_first_index(node_type, first_partition) + start,
-            slice_ids(ids, start, end),
-            codes[start:end],
+def encode_partition(store: Store, inputs: EncodeInputs, partition: int) -> EncodeResult:
+    def embed_nodes(node_type: NodeType) -> tuple[Nodes, NDArray[np.float32]]:
+        nodes = read_columns(store, inputs.graph.get_node_file(node_type, partition), Nodes)
+        files, indexes = inputs.ranks[partition].neighbors[node_type], plan.get_indexes(node_type, partition)
+        features = create_encoder_features(
+            plan.config, node_type, indexes, nodes.degrees, lambda target: read_lists(store, files[target])
         )
+        vectors = encode_nodes(encoder, add_node_ids(store, inputs.records, features))
+        if plan.config.has_custom_encoder:
+            embedding_files.append(write_embeddings(store, node_type, partition, vectors))
+        return nodes, vectors
+
+    plan, (encoder, quantizer) = inputs.graph.plan, inputs.load_models(store)
+    embedding_files: list[FileReference] = []
+    item_codes = assign_item_codes(quantizer, embed_nodes(NodeType.ITEM)[1])
+    users, vectors = embed_nodes(NodeType.USER)
+    user_codes = assign_user_codes(quantizer, vectors, hash_rows(users.ids, 0))
+    code_files = [
+        write_columns(store, f"{node_type.name.lower()}-codes", partition, Codes(codes))
+        for node_type, codes in zip(NodeType, (user_codes, item_codes), strict=True)
+    ]
+    # A user without an embedding has an arbitrary cluster, whose top items that user must not affect.
+    term_codes = np.where(vectors.any(axis=1), user_codes[:, 0], NO_CODE)
+    return EncodeResult(code_files, embedding_files, _write_cluster_terms(store, inputs, term_codes, partition))
+
+
+def write_embeddings(store: Store, node_type: NodeType, partition: int, vectors: NDArray[np.float32]) -> FileReference:
+    embeddings = Embeddings(vectors.astype(np.float16))
+    return write_columns(store, f"{node_type.name.lower()}-embeddings", partition, embeddings)
+
+
+class IdInputs(NamedTuple):
+    plan: Plan
+    node_type: NodeType
+    shard_count: int  # 1 for the items.
+    nodes: Sequence[FileReference]
+    codes: Sequence[FileReference]
+
+
+def write_id_tables(store: Store, inputs: IdInputs, task: int) -> list[ShardFile]:
+    """Cover one partition, or all partitions of one slot, because an ID table covers whole slots."""
+    plan, node_type, files = inputs.plan, inputs.node_type, []
+    partitions = find_overlapping_parts(task, min(plan.partition_count, SLOT_COUNT), plan.partition_count)
+    parts = [restore_columns(Nodes, store.read_arrays(inputs.nodes[partition])) for partition in partitions]
+    ids = Rows._make(np.require(array, requirements="W") for array in concatenate_rows([part.ids for part in parts]))
+    degrees = np.concatenate([part.degrees for part in parts])
+    codes = np.concatenate([store.read_arrays(inputs.codes[partition])["codes"] for partition in partitions])
+    codes[degrees == 0] = NO_CODE
+    for shard, start, end in split_shards(ids, inputs.shard_count):
+        part = plan.get_first_index(node_type, partitions[0]) + start, slice_ids(ids, start, end), codes[start:end]
         arrays = encode_user_ids(*part) if node_type == NodeType.USER else encode_item_ids(*part, degrees[start:end])
-        name = f"{node_type.name.lower()}-ids/{first_partition}-{shard}"
+        name = f"{node_type.name.lower()}-ids/{partitions[0]}-{shard}"
         files.append(ShardFile(shard, end - start, store.write_arrays(name, arrays)))
     return files
-
-
-def encode_slots(store: Store, inputs: EncodeInputs, task: int) -> EncodeResult:
-    """Encode one partition, or all partitions of one slot, because an ID table covers whole slots."""
-    partition_count = max(inputs.graph.plan.partition_count // SLOT_COUNT, 1)
-    partitions = range(task * partition_count, (task + 1) * partition_count)
-    encoder = read_encoder(store, inputs.graph.plan, inputs.models.files.encoder)
-    quantizer, result = read_quantizer(store, inputs.models.files), EncodeResult([], [], [])
-    for node_type in NodeType:
-        parts, codes = [], []
-        for partition in partitions:
-            nodes, vectors = _embed_partition(store, inputs, encoder, node_type, partition)
-            parts.append(nodes)
-            if node_type == NodeType.USER:
-                codes.append(assign_user_codes(quantizer, vectors, hash_rows(nodes.ids, 0)))
-                home_codes = codes[-1][:, 0]
-                # A user without an embedding has an arbitrary cluster, whose top items that user must not affect.
-                term_codes = np.where(vectors.any(axis=1), home_codes, NO_CODE)
-                result.cluster_terms.append(_write_cluster_terms(store, inputs, term_codes, partition))
-            else:
-                codes.append(home_codes := assign_item_codes(quantizer, vectors))
-            embeddings = Embeddings(vectors.astype(np.float16), home_codes)
-            result.embeddings.append(
-                write_columns(store, f"{node_type.name.lower()}-embeddings", partition, embeddings)
-            )
-        nodes = Nodes(concatenate_rows([part.ids for part in parts]), np.concatenate([part.degrees for part in parts]))
-        result.ids.append(_write_id_files(store, inputs.graph, node_type, partitions, nodes, np.concatenate(codes)))
-    return result
 
 
 class ClusterInputs(NamedTuple):

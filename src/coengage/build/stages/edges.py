@@ -1,4 +1,4 @@
-"""The stages that sample U-I edges, join them into I-I and U-U edges, and run PageRank."""
+"""The stages that sample U-I edges, and join them into I-I and U-U edges. Also PageRank's reads of that graph."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -263,10 +263,6 @@ class PageRankInputs:
         return [_describe_table([graph.transitions[target] for graph in graphs], row_counts) for target in NodeType]
 
 
-class PageRankResult(NamedTuple):
-    neighbors: list[dict[NodeType, FileReference]]  # By the sources' and the targets' NodeType.
-
-
 def compute_neighbors(store: Store, inputs: PageRankInputs, nodes: SourceNodes, target_type: NodeType) -> NeighborLists:
     plan = inputs.plan
     operand = _open_operand(store, plan, inputs.transitions[target_type], target_type)
@@ -280,20 +276,3 @@ def read_source_nodes(
     degrees = _read_degrees(store, nodes)
     indexes = np.arange(first_index, first_index + len(degrees), dtype=np.uint32)
     return SourceNodes(node_type, indexes, degrees, [read_lists(store, file) for file in edges])
-
-
-def rank_partition(store: Store, inputs: PageRankInputs, partition: int) -> PageRankResult:
-    """Only a custom encoder reads the items' user neighbors. Otherwise an export computes them."""
-    plan, result = inputs.plan, PageRankResult([{} for _ in NodeType])
-    for node_type in NodeType:
-        graph = inputs.graphs[node_type][partition]
-        nodes = read_source_nodes(
-            store, node_type, plan.get_first_index(node_type, partition), graph.nodes, graph.edges
-        )
-        for target_type in (
-            NodeType if node_type == NodeType.USER or plan.config.has_custom_encoder else [NodeType.ITEM]
-        ):
-            name = get_table_name(node_type, target_type, "neighbors")
-            lists = compute_neighbors(store, inputs, nodes, target_type)
-            result.neighbors[node_type][target_type] = write_lists(store, name, partition, lists)
-    return result

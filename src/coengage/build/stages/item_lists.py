@@ -33,7 +33,7 @@ class ItemListInputs(NamedTuple):
     plan: Plan
     neighbors: Sequence[FileReference]  # Each partition's PageRank lists from items to items.
     statistics: Sequence[FileReference]  # Each partition's ItemStatistics.
-    min_priority: int = 0
+    min_priority: int
 
 
 class ItemListResult(NamedTuple):
@@ -54,19 +54,23 @@ def compute_priorities(lists: NeighborLists, seed_rates: NDArray[np.float32]) ->
     return priorities
 
 
-def _read_item_lists(store: Store, inputs: ItemListInputs, partition: int) -> tuple[NeighborLists, NDArray[np.int32]]:
+def _prioritize_lists(
+    store: Store, plan: Plan, neighbors: NeighborLists, statistics_file: FileReference
+) -> tuple[NeighborLists, NDArray[np.int32]]:
     """Return the unpruned lists, and their entries' priorities."""
-    statistics, budget = read_columns(store, inputs.statistics[partition], ItemStatistics), inputs.plan.lists
+    statistics, budget = read_columns(store, statistics_file, ItemStatistics), plan.lists
     lengths = get_lengths(
         statistics.degrees, budget.min_item_neighbors, budget.max_item_neighbors, budget.min_served_items
     )
-    lists = truncate_rows(read_lists(store, inputs.neighbors[partition]), lengths)
+    lists = truncate_rows(neighbors, lengths)
     return lists, compute_priorities(lists, statistics.seed_rates)
 
 
-def count_list_words(store: Store, inputs: ItemListInputs, partition: int) -> NDArray[np.uint32]:
+def count_list_words(
+    store: Store, plan: Plan, neighbors: NeighborLists, statistics_file: FileReference
+) -> NDArray[np.uint32]:
     """Return the number of words by priority. A list's header has the priority of its first entry."""
-    lists, priorities = _read_item_lists(store, inputs, partition)
+    lists, priorities = _prioritize_lists(store, plan, neighbors, statistics_file)
     header_priorities = priorities[lists.offsets[:-1][np.diff(lists.offsets) > 0]]
     return np.bincount(np.append(priorities, header_priorities), minlength=2 * _LEVEL_COUNT).astype(np.uint32)
 
@@ -80,7 +84,8 @@ def choose_min_priority(plan: Plan, word_counts: Sequence[NDArray[np.uint32]], b
 
 
 def write_item_lists(store: Store, inputs: ItemListInputs, partition: int) -> ItemListResult:
-    lists, priorities = _read_item_lists(store, inputs, partition)
+    neighbors = read_lists(store, inputs.neighbors[partition])
+    lists, priorities = _prioritize_lists(store, inputs.plan, neighbors, inputs.statistics[partition])
     kept = truncate_rows(lists, sum_rows((priorities >= inputs.min_priority).astype(np.int32), lists.offsets))
     arrays = encode_item_lists(
         inputs.plan.get_first_index(NodeType.ITEM, partition),

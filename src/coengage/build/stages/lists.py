@@ -1,4 +1,4 @@
-"""The stages that write the users' lists and the common file. They run while the models are trained."""
+"""The stages that run PageRank, and write the users' lists and the common file. They need no trained model."""
 
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
@@ -9,15 +9,22 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import Store
 from coengage.build.plan import Plan
-from coengage.build.stages.edges import HistoryFiles, PageRankResult, read_histories
+from coengage.build.stages.edges import (
+    HistoryFiles,
+    PageRankInputs,
+    compute_neighbors,
+    get_table_name,
+    read_histories,
+    read_source_nodes,
+)
 from coengage.build.stages.indexes import Nodes, ScoredItems, TrendingItems
-from coengage.build.stages.item_lists import ItemListInputs, count_list_words
+from coengage.build.stages.item_lists import count_list_words
 from coengage.build.tables import (
     concatenate_columns,
     read_columns,
-    read_lists,
     read_messages,
     select_columns,
+    write_lists,
 )
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.files import FileReference
@@ -41,15 +48,21 @@ from coengage.index.formats import POPULAR_LENGTH, ItemCounts
 
 UserRows = TypeVar("UserRows", Histories, EventFingerprints)
 
+ENCODER_NEIGHBOR_COUNTS = {NodeType.USER: 8, NodeType.ITEM: 32}  # The default encoder reads only the items.
+
 
 class ListInputs(NamedTuple):
-    plan: Plan
+    graph: PageRankInputs
     shard_count: int
-    weight_unit: float
-    nodes: Sequence[Sequence[FileReference]]  # By NodeType and partition.
     histories: Sequence[HistoryFiles]
-    ranks: Sequence[PageRankResult]
-    item_lists: ItemListInputs
+    statistics: Sequence[FileReference]  # Each partition's ItemStatistics.
+
+    @property
+    def plan(self) -> Plan:
+        return self.graph.plan
+
+    def get_node_file(self, node_type: NodeType, partition: int) -> FileReference:
+        return self.graph.graphs[node_type][partition].nodes
 
 
 class ShardFile(NamedTuple):
@@ -59,6 +72,7 @@ class ShardFile(NamedTuple):
 
 
 class ListResult(NamedTuple):
+    neighbors: list[dict[NodeType, FileReference]]  # By the sources' and the targets' NodeType.
     users: list[ShardFile]
     item_word_counts: NDArray[np.uint32]  # By priority.
 
@@ -75,9 +89,8 @@ def _slice_histories(histories: UserRows, start: int, end: int) -> UserRows:
     return select_columns(histories, slice(offsets[0], offsets[-1]))._replace(offsets=offsets - offsets[0])
 
 
-def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[ShardFile]:
-    plan, nodes = inputs.plan, read_columns(store, inputs.nodes[NodeType.USER][partition], Nodes)
-    neighbors = read_lists(store, inputs.ranks[partition].neighbors[NodeType.USER][NodeType.USER])
+def _write_user_lists(store: Store, inputs: ListInputs, partition: int, neighbors: NeighborLists) -> list[ShardFile]:
+    plan, nodes = inputs.plan, read_columns(store, inputs.get_node_file(NodeType.USER, partition), Nodes)
     neighbors = truncate_rows(neighbors, get_lengths(nodes.degrees, plan.lists.min_served_users, plan.lists.neighbors))
     histories = read_histories(store, inputs.histories[partition])
     [fingerprints] = read_messages(store, [inputs.histories[partition].histories], 1, EventFingerprints)
@@ -88,7 +101,7 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
             _slice_histories(histories, start, end),
             slice_rows(neighbors, start, end),
             plan.get_node_count(NodeType.USER),
-            inputs.weight_unit,
+            plan.log.weight_unit,
             plan.ranking.seed_rank_limit,
             _slice_histories(fingerprints, start, end),
         )
@@ -96,9 +109,28 @@ def _write_user_lists(store: Store, inputs: ListInputs, partition: int) -> list[
     return files
 
 
-def write_list_files(store: Store, inputs: ListInputs, partition: int) -> ListResult:
-    word_counts = count_list_words(store, inputs.item_lists, partition)
-    return ListResult(_write_user_lists(store, inputs, partition), word_counts)
+def rank_partition(store: Store, inputs: ListInputs, partition: int) -> ListResult:
+    """Write only the PageRank entries that later stages read. An export computes the whole lists again."""
+
+    def rank_nodes(node_type: NodeType, target_type: NodeType) -> NeighborLists:
+        graph, first_index = inputs.graph.graphs[node_type][partition], plan.get_first_index(node_type, partition)
+        nodes = read_source_nodes(store, node_type, first_index, graph.nodes, graph.edges)
+        lists = compute_neighbors(store, inputs.graph, nodes, target_type)
+        if target_type == NodeType.ITEM or plan.config.has_custom_encoder:
+            is_served = node_type == target_type == NodeType.ITEM
+            stored = lists if is_served else truncate_rows(lists, ENCODER_NEIGHBOR_COUNTS[target_type])
+            name = get_table_name(node_type, target_type, "neighbors")
+            files[node_type][target_type] = write_lists(store, name, partition, stored)
+        return lists
+
+    plan = inputs.plan
+    files: list[dict[NodeType, FileReference]] = [{} for _ in NodeType]
+    user_files = _write_user_lists(store, inputs, partition, rank_nodes(NodeType.USER, NodeType.USER))
+    rank_nodes(NodeType.USER, NodeType.ITEM)
+    if plan.config.has_custom_encoder:
+        rank_nodes(NodeType.ITEM, NodeType.USER)
+    word_counts = count_list_words(store, plan, rank_nodes(NodeType.ITEM, NodeType.ITEM), inputs.statistics[partition])
+    return ListResult(files, user_files, word_counts)
 
 
 class CommonInputs(NamedTuple):

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import RowFiles, Store
 from coengage.build.plan import Plan, get_max_task_nodes
-from coengage.build.stages.edges import GraphFiles, PageRankInputs, PageRankResult, compute_neighbors
+from coengage.build.stages.edges import GraphFiles, PageRankInputs, compute_neighbors
+from coengage.build.stages.lists import ENCODER_NEIGHBOR_COUNTS, ListResult
 from coengage.build.tables import (
     concatenate_columns,
     fetch_rows,
@@ -59,8 +60,6 @@ from coengage.model.quantizer import (
 
 FORMAT_VERSION = 1  # Of the model files. A build ignores those of another version.
 MAX_MODEL_TASKS = 16
-_ENCODER_ITEM_NEIGHBORS = 32
-_ENCODER_USER_NEIGHBORS = 8
 
 logger = structlog.get_logger(__name__)
 
@@ -69,7 +68,7 @@ logger = structlog.get_logger(__name__)
 class RecordInputs:
     plan: Plan
     graphs: Sequence[Sequence[GraphFiles]]  # By NodeType and partition.
-    ranks: Sequence[PageRankResult] | None  # If None, tasks compute the PageRank lists that they need.
+    ranks: Sequence[ListResult] | None  # If None, tasks compute the PageRank lists that they need.
 
     @cached_property
     def ids(self) -> RowFiles:
@@ -109,8 +108,8 @@ def create_encoder_features(
         np.full(len(indexes), node_type == NodeType.ITEM),
         indexes,
         degrees,
-        truncate_rows(read_neighbors(NodeType.ITEM), _ENCODER_ITEM_NEIGHBORS),
-        truncate_rows(user_neighbors, _ENCODER_USER_NEIGHBORS),
+        truncate_rows(read_neighbors(NodeType.ITEM), ENCODER_NEIGHBOR_COUNTS[NodeType.ITEM]),
+        truncate_rows(user_neighbors, ENCODER_NEIGHBOR_COUNTS[NodeType.USER]),
     )
 
 

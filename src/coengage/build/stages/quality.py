@@ -32,6 +32,7 @@ logger = structlog.get_logger(__name__)
 
 class QualityInputs(NamedTuple):
     graph: ListInputs
+    item_neighbors: RowFiles
     item_ids: RowFiles
     served_sample: FileReference | None
 
@@ -56,7 +57,7 @@ def _read_users(store: Store, graph: ListInputs) -> _Users:
     parts: list[_Users] = []
     for partition in range(min(graph.plan.partition_count, _MAX_SCANNED_PARTITIONS)):
         if graph.plan.get_first_index(NodeType.USER, partition) < _MIN_SCANNED_USERS:
-            ids = read_columns(store, graph.nodes[NodeType.USER][partition], Nodes).ids
+            ids = read_columns(store, graph.get_node_file(NodeType.USER, partition), Nodes).ids
             histories = read_histories(store, graph.histories[partition])
             rows = np.flatnonzero(np.diff(histories.offsets))  # A user may have only events without weight.
             starts = histories.offsets[rows]
@@ -66,9 +67,9 @@ def _read_users(store: Store, graph: ListInputs) -> _Users:
 
 def _read_list_block(store: Store, inputs: QualityInputs, users: _Users) -> ListSample:
     boundaries, user_count = inputs.graph.plan.boundaries[NodeType.ITEM], len(users.hashes)
-    files = RowFiles([rank.neighbors[NodeType.ITEM][NodeType.ITEM] for rank in inputs.graph.ranks])
     items, rows = find_distinct(users.newest_items.astype(np.int64))
-    neighbors = take_rows(unpack_lists(copy_rows(fetch_rows(store, files, boundaries, items))), rows, _LIST_LENGTH)
+    neighbors = unpack_lists(copy_rows(fetch_rows(store, inputs.item_neighbors, boundaries, items)))
+    neighbors = take_rows(neighbors, rows, _LIST_LENGTH)
     items, positions = find_distinct(np.concatenate([users.newest_items, neighbors.indexes], dtype=np.int64))
     hashes = hash_rows(copy_rows(fetch_rows(store, inputs.item_ids, boundaries, items)), 0)[positions]
     lists = np.zeros((user_count, _LIST_LENGTH), np.uint64)

@@ -223,7 +223,7 @@ class Scenario:
         log_seconds = log_bytes / (self.layout.storage_count * self.machine.network_bytes_per_second)
         parallel_seconds = self.estimate("parallel_seconds")
         starts_early = self.workload.user_count + self.workload.item_count >= MIN_EARLY_TRAINING_NODES
-        overlap_share = STAGE_SHARES["lists"] + starts_early * STAGE_SHARES["pagerank"]
+        overlap_share = starts_early * STAGE_SHARES["pagerank"]
         serial_seconds = max(self.estimate("training_seconds") - overlap_share * parallel_seconds, 0)
         return log_seconds + parallel_seconds + serial_seconds
 
