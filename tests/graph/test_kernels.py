@@ -1,4 +1,5 @@
 from collections import Counter
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -7,9 +8,9 @@ from hypothesis import strategies as st
 
 from coengage.core.rows import NO_INDEX, NeighborLists, compute_offsets
 from coengage.graph.lists import sum_rows, take_rows
-from coengage.graph.packing import pack_lists, pack_operand, unpack_lists
+from coengage.graph.packing import SCORE_SHIFT, pack_lists, pack_operand, unpack_lists
 from coengage.graph.products import References, multiply_capped
-from coengage.graph.selection import select_top
+from coengage.graph.selection import MAX_LIST_LENGTH, select_top
 from coengage.graph.single_block import create_operand
 from coengage.graph.sorting import find_distinct, sort_lexically
 from tests.support.graph_reference import convert_to_rows, create_lists
@@ -43,6 +44,20 @@ def test_find_distinct_inverts(keys):
 def test_select_top_is_a_truncated_stable_sort(rows, cap):
     expected = [sorted(row, key=lambda entry: -entry[1])[:cap] for row in rows]
     assert convert_to_rows(select_top(create_lists(rows), cap)) == expected
+
+
+@pytest.mark.parametrize("cap", [1, 31, 32, 500, MAX_LIST_LENGTH, MAX_LIST_LENGTH + 1])
+@pytest.mark.parametrize("distinct_count", [2, 5000])
+def test_select_top_of_long_rows_keeps_the_order_of_ties(cap, distinct_count):
+    generator, lengths = np.random.default_rng(cap), [0, 33, 1000, 300_000]
+    scores = generator.integers(30_000, 30_000 + distinct_count, sum(lengths), np.uint32)
+    indexes, weights = np.arange(len(scores), dtype=np.uint32), (scores << SCORE_SHIFT).view(np.float32)
+    offsets = compute_offsets(lengths)
+    expected = [start + np.argsort(-weights[start:end], kind="stable")[:cap] for start, end in pairwise(offsets)]
+    actual = select_top(NeighborLists(offsets, indexes, weights), cap)
+    assert np.diff(actual.offsets).tolist() == list(map(len, expected))
+    np.testing.assert_array_equal(actual.indexes, np.concatenate(expected))
+    np.testing.assert_array_equal(actual.weights, weights[actual.indexes])
 
 
 @given(generate_rows(INDEXES, STORED_WEIGHTS))
@@ -134,6 +149,23 @@ def test_pruned_product_is_the_start_of_the_whole_product(column_count, is_timed
     for cap in 0, 1, 40:
         actual = multiply_capped(references, operand, cap, **options)
         assert convert_to_rows(actual) == [row[:cap] for row in whole_rows]
+
+
+@pytest.mark.parametrize("column_count", [50, 2**32 - 2])
+@pytest.mark.parametrize("step_share", [0.5, 1])
+def test_product_of_long_timed_rows_agrees_with_dense_sums(column_count, step_share):
+    generator, proximity = np.random.default_rng(0), np.linspace(0.1, 1, 41, dtype=np.float32)
+    offsets = compute_offsets(generator.integers(80, size=200))
+    ranks, steps = generator.integers(50, size=offsets[-1]), generator.random(offsets[-1]) < step_share
+    right = NeighborLists(offsets, np.uint32(column_count - 1 - ranks), np.float32(0.5 ** (ranks % 4)))
+    positions, expected = generator.integers(80, size=200), np.zeros(50)
+    for position, (start, end) in zip(positions, pairwise(offsets), strict=True):
+        factors = proximity[(20 + steps[start:end].cumsum() - position).clip(0, 40)]
+        np.add.at(expected, ranks[start:end], factors * right.weights[start:end])
+    references = References(np.array([0, 200]), np.arange(200), np.ones(200, np.float32), np.uint16(positions))
+    operand = create_operand(pack_operand(right, steps.view(np.uint8)), column_count)
+    [row] = convert_to_rows(multiply_capped(references, operand, 50, proximity=proximity))
+    assert dict(row) == pytest.approx({column_count - 1 - rank: expected[rank] for rank in range(50)}, rel=0.004)
 
 
 def test_offsets_exceed_32_bits():

@@ -20,10 +20,11 @@ from coengage.graph.event_sets import (
     remove_future_copies,
     remove_unused_ids,
 )
-from coengage.graph.gather import PREFETCH_DISTANCE, take_elements
+from coengage.graph.gather import take_elements
 from coengage.graph.influence import compute_influence
 from coengage.graph.lists import repeat_weights
 from coengage.graph.retention import count_unlisted_types, mark_listed_types
+from coengage.graph.sorting import PREFETCH_DISTANCE
 from coengage.graph.vocabularies import Vocabulary
 from coengage.jit.compile import compile_kernel
 from coengage.jit.intrinsics import prefetch

@@ -5,12 +5,10 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.graph.sorting import Integers
+from coengage.graph.sorting import PREFETCH_DISTANCE, Integers
 from coengage.jit.intrinsics import compile_entry, prefetch
 
 Columns = TypeVar("Columns", bound=NamedTuple)  # Its fields are arrays, or named tuples of the same kind.
-
-PREFETCH_DISTANCE = 24  # In indexes.
 
 
 @compile_entry

@@ -6,19 +6,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
-from coengage.jit.intrinsics import compile_entry, compile_inline, store_i64, store_u8
+from coengage.jit.arrays import as_uint32
+from coengage.jit.intrinsics import compile_entry, compile_inline
+from coengage.jit.types import Array, Bytes, Float32, UInt8, UInt32
 
 # A stored weight is a positive float32 without its lowest SCORE_SHIFT bits: relative error below 0.4%.
 SCORE_SHIFT = 15
 STORED_ENTRY = np.dtype([("index", "<u4"), ("score", "<u2")])
 
-# A row of a product's right operand is one byte with its index width in bits, then entries of 4 or 5 bytes.
-# From its lowest bit, an entry holds the index, a time step if the operand is timed, and a logarithmic weight code.
+# A row of a product's right operand is one byte with its index width in bits, then entries of 4 or 5 bytes: first the
+# fifth bytes of all entries, then their low words. From its lowest bit, an entry holds the index, a time step if the
+# operand is timed, and a logarithmic weight code.
 MIN_ENTRY_BYTES = 4
 _MIN_CODE_BITS, _MAX_CODE_BITS = 6, 8
 # By code width. Weights are in [2^-13, 1], [2^-21, 1] and [2^-32, 1], with errors below 7.2%, 6% and 4.5%.
-_CODES_PER_OCTAVE = np.array([5, 6, 8], np.float32)
-CODE_WEIGHTS = np.exp2(-np.arange(256, dtype=np.float32) / _CODES_PER_OCTAVE[:, None])
+_CODES_PER_OCTAVE = 5, 6, 8
+_MIN_WEIGHT = 2.0**-52
 
 
 def pack_lists(lists: NeighborLists) -> Rows:
@@ -35,41 +38,52 @@ def unpack_lists(rows: Rows) -> NeighborLists:
 
 @compile_inline
 def get_entry_format(index_bits: int, time_bits: int) -> tuple[int, int, int]:
-    """Return an operand entry's size, its code's mask, and the code's row in CODE_WEIGHTS."""
+    """Return an operand entry's size, its largest code, and the number of codes that halve a weight."""
     # Time decay needs the range of the widest code.
     required_bits = index_bits + time_bits + (_MAX_CODE_BITS if time_bits else _MIN_CODE_BITS)
     size = MIN_ENTRY_BYTES + (required_bits > 8 * MIN_ENTRY_BYTES)
     code_bits = min(8 * size - index_bits - time_bits, _MAX_CODE_BITS)
-    return size, (1 << code_bits) - 1, code_bits - _MIN_CODE_BITS
+    return size, (1 << code_bits) - 1, _CODES_PER_OCTAVE[code_bits - _MIN_CODE_BITS]
 
 
 @compile_entry
 def _write_operand(
-    lists: NeighborLists, time_steps: NDArray[np.uint8], index_bits: int, address: int, offsets: NDArray[np.int64]
+    offsets: Array[int],
+    indexes: Array[UInt32],
+    logarithms: Array[Float32],
+    time_steps: Bytes,
+    index_bits: int,
+    data: Bytes,
+    row_offsets: Array[int],
 ) -> None:
-    """Write `lists`, whose weights are binary logarithms, to `address`."""
     time_bits = int(len(time_steps) > 0)
-    size, max_code, code_row = get_entry_format(index_bits, time_bits)
-    position = 0
+    size, max_code, codes_per_octave = get_entry_format(index_bits, time_bits)
     for row in range(len(offsets) - 1):
-        store_u8(address + position, index_bits)
-        position += 1
-        for entry in range(lists.offsets[row], lists.offsets[row + 1]):
-            code = min(int(0.5 - lists.weights[entry] * _CODES_PER_OCTAVE[code_row]), max_code)
-            high_bits = code << 1 | time_steps[entry] if time_bits else code
-            store_i64(address + position, high_bits << index_bits | lists.indexes[entry])
-            position += size
-        offsets[row + 1] = position
+        start, count, position = offsets[row], offsets[row + 1] - offsets[row], row_offsets[row]
+        data[position], row_offsets[row + 1] = index_bits, position + 1 + size * count
+        words = as_uint32(data[position + 1 + (size - MIN_ENTRY_BYTES) * count :])
+        for entry in range(count):
+            code = min(int(np.float32(0.5) - logarithms[start + entry] * np.float32(codes_per_octave)), max_code)
+            high_bits = code << 1 | time_steps[start + entry] if time_bits else code
+            words[entry] = high_bits << index_bits | indexes[start + entry]
+            if size > MIN_ENTRY_BYTES:
+                data[position + 1 + entry] = high_bits << index_bits >> 32
 
 
 def pack_operand(lists: NeighborLists, time_steps: NDArray[np.uint8] | None = None) -> Rows:
     """Pack weights in (0, 1]. `time_steps` holds each entry's distance from the previous one: 0 or 1."""
-    logarithms = lists._replace(weights=np.log2(lists.weights.clip(CODE_WEIGHTS.min(), 1)))
-    index_bits = int(lists.indexes.max(initial=0)).bit_length()
-    offsets = np.zeros_like(lists.offsets)
-    data = np.empty(len(offsets) + (MIN_ENTRY_BYTES + 1) * len(lists.indexes) + 8, np.uint8)
-    time_steps = np.empty(0, np.uint8) if time_steps is None else time_steps
-    _write_operand(logarithms, time_steps, index_bits, data.ctypes.data, offsets)
+    logarithms = lists.weights.clip(_MIN_WEIGHT, 1)
+    offsets = np.zeros(len(lists.offsets), np.int64)
+    data = np.empty(len(offsets) + (MIN_ENTRY_BYTES + 1) * len(lists.indexes), np.uint8)
+    _write_operand(
+        Array.convert(int, lists.offsets),
+        Array.convert(UInt32, lists.indexes),
+        Array.convert(Float32, np.log2(logarithms, out=logarithms)),
+        Array.convert(UInt8, () if time_steps is None else time_steps),
+        int(lists.indexes.max(initial=1)).bit_length(),
+        Array(UInt8, data),
+        Array(int, offsets),
+    )
     return Rows(offsets, data[: offsets[-1]])
 
 

@@ -10,9 +10,11 @@ from numpy.typing import NDArray
 
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import NO_INDEX, NeighborLists
+from coengage.graph.gather import take_elements
 from coengage.graph.lists import concatenate_lists, create_empty_lists, slice_rows
 from coengage.graph.product_kernel import Block, multiply_block
 from coengage.graph.sorting import Integers, find_distinct
+from coengage.jit.columns import create_struct
 
 
 class Operand(NamedTuple):
@@ -44,9 +46,9 @@ class References(NamedTuple):
 def _fetch_block(references: References, operand: Operand, sources: slice) -> tuple[Block, object]:
     """Return a block, and the object that keeps its rows alive."""
     offsets, rows, *columns = references.slice_sources(sources.start, sources.stop)
-    distinct_rows, positions = find_distinct(rows.astype(np.int64, copy=False))
-    starts, lengths, owner = operand.fetch_rows(distinct_rows).select(positions)
-    return Block._make([offsets, starts, starts + lengths, *columns]), owner
+    distinct_rows, positions = find_distinct(rows)
+    *ranges, owner = operand.fetch_rows(distinct_rows)
+    return create_struct(Block, offsets, *(take_elements(column, positions) for column in ranges), *columns), owner
 
 
 def multiply_capped(

@@ -6,7 +6,13 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.jit.arrays import prefetch_element
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.types import Array
+
 Integers: TypeAlias = NDArray[np.integer[Any]]
+
+PREFETCH_DISTANCE = 24  # In indexes.
 
 
 def _pack_digits(keys: Sequence[Integers], digit_bits: int) -> Iterator[NDArray[np.uint64]]:
@@ -16,7 +22,8 @@ def _pack_digits(keys: Sequence[Integers], digit_bits: int) -> Iterator[NDArray[
         key_bits, shift = int(key.max(initial=0)).bit_length(), 0
         while shift < key_bits:
             part = key.astype(np.uint64)
-            part >>= shift
+            if shift:
+                part >>= shift
             if used_bits:
                 part <<= used_bits
                 part |= digit
@@ -52,11 +59,21 @@ def mark_run_starts(*sorted_keys: Integers) -> NDArray[np.bool_]:
     return is_start
 
 
-def find_distinct(keys: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """Return the sorted distinct `keys`, and each key's index among them."""
-    order = sort_lexically(keys)
-    sorted_keys = keys[order]
-    is_start = mark_run_starts(sorted_keys)
-    indexes = np.empty(len(keys), np.int64)
-    indexes[order] = np.cumsum(is_start) - 1
-    return sorted_keys[is_start], indexes
+@compile_entry
+def _number_keys(keys: Array[int], order: Array[int], distinct_keys: Array[int], indexes: Array[int]) -> int:
+    count, previous_key = 0, -1
+    for position in range(len(order)):
+        next_row = order[min(position + PREFETCH_DISTANCE, len(order) - 1)]
+        prefetch_element(keys, next_row)
+        prefetch_element(indexes, next_row)
+        key = keys[order[position]]
+        count, previous_key = count + (key != previous_key), key
+        distinct_keys[count - 1], indexes[order[position]] = key, count - 1
+    return count
+
+
+def find_distinct(keys: Integers) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the sorted distinct `keys`, which are not negative, and each key's index among them."""
+    distinct_keys, indexes = np.empty(len(keys), np.int64), np.empty(len(keys), np.int64)
+    count = _number_keys(*(Array.convert(int, array) for array in (keys, sort_lexically(keys), distinct_keys, indexes)))
+    return distinct_keys[:count], indexes

@@ -32,6 +32,10 @@ multiply_add = define_intrinsic(
     ),
 )
 multiply_lanes_add = define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR), _emit_multiply_add)
+divide_lanes = define_intrinsic(
+    VECTOR(VECTOR, VECTOR),
+    lambda builder, *vectors: builder.bitcast(builder.fdiv(*(builder.bitcast(v, _FLOATS) for v in vectors)), _INTEGERS),
+)
 fill_floats = define_intrinsic(
     VECTOR(types.float32), lambda builder, value: builder.bitcast(emit_broadcast(builder, value), _INTEGERS)
 )
@@ -47,3 +51,13 @@ convert_to_integers = define_intrinsic(
 def zero_negative_lanes(vector: Any) -> Any:
     """The lanes may hold integers or floats."""
     return order_vectors(vector, fill_lanes(0))[0]
+
+
+@compile_inline
+def raise_two(logarithms: Any) -> Any:
+    """Return `2 ** (logarithms / OCTAVE)` for integer lanes, with a relative error below 0.0002."""
+    fractions = logarithms & OCTAVE - 1
+    x = convert_to_floats(fractions)
+    powers = multiply_add(x, 0.078024 / float(OCTAVE) ** 3, fill_floats(0.226067 / OCTAVE**2))
+    powers = multiply_lanes_add(multiply_lanes_add(powers, x, fill_floats(0.695833 / OCTAVE)), x, fill_floats(1.0))
+    return powers + logarithms - fractions

@@ -2,9 +2,9 @@
 
 import math
 
-from coengage.jit.arrays import as_bytes, fill_array
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.lane_compression import store_lanes
+from coengage.jit.lane_sorting import sort_descending
 from coengage.jit.types import Array, Int32, UInt32
 from coengage.jit.vectors import (
     LANE_COUNT,
@@ -14,10 +14,6 @@ from coengage.jit.vectors import (
     limit_lanes,
     load_vector,
     number_lanes,
-    order_vectors,
-    reverse_lanes,
-    sort_bitonic_lanes,
-    sort_lanes,
     store_vector,
 )
 from coengage.retrieval.requests import ALL_SOURCES, MAX_COUNT
@@ -98,36 +94,6 @@ def _select_positions(accumulator: Accumulator, count: int) -> int:
     return kept_count
 
 
-@compile_helper
-def _sort_descending(values: Array[Int32], length: int) -> None:
-    """Sort positive values, which are padded with zeros to a power of two."""
-    padded_length = LANE_COUNT
-    while padded_length < length:
-        padded_length *= 2
-    fill_array(as_bytes(values[length:padded_length]), 0)
-    for index in range(0, padded_length, LANE_COUNT):
-        store_vector(values, index, sort_lanes(load_vector(values, index)))
-    run_length = LANE_COUNT
-    while run_length < padded_length:
-        for pair in range(0, padded_length >> 1, LANE_COUNT):
-            left = pair + (pair & -run_length)
-            right = left ^ (2 * run_length - LANE_COUNT)
-            larger, smaller = order_vectors(load_vector(values, left), reverse_lanes(load_vector(values, right)))
-            store_vector(values, left, larger)
-            store_vector(values, right, reverse_lanes(smaller))
-        distance = run_length >> 1
-        while distance >= LANE_COUNT:
-            for pair in range(0, padded_length >> 1, LANE_COUNT):
-                left = pair + (pair & -distance)
-                larger, smaller = order_vectors(load_vector(values, left), load_vector(values, left + distance))
-                store_vector(values, left, larger)
-                store_vector(values, left + distance, smaller)
-            distance >>= 1
-        for index in range(0, padded_length, LANE_COUNT):
-            store_vector(values, index, sort_bitonic_lanes(load_vector(values, index)))
-        run_length *= 2
-
-
 @compile_inline
 def _decode_position(selected: Array[UInt32], sort_key: int) -> int:
     return selected[~sort_key & ((1 << _ORDER_BITS) - 1)]
@@ -154,7 +120,7 @@ def select_results(
     for block in range(0, selected_count, LANE_COUNT):
         scores = limit_lanes((load_vector(sort_keys, block) >> SCORE_SHIFT) + 1, MAX_SCORE)
         store_vector(sort_keys, block, (scores + 1) * (1 << _ORDER_BITS) - number_lanes(block + 1))
-    _sort_descending(sort_keys, selected_count)
+    sort_descending(sort_keys, selected_count)
     for rank in range(min(count, selected_count)):
         position, score = _decode_position(selected, sort_keys[rank]), sort_keys[rank] >> _ORDER_BITS
         result_keys[rank], result_values[rank] = keys[position], score << SOURCE_BIT_COUNT | sources[position]
