@@ -6,7 +6,6 @@ _UNAVAILABLE_DETAIL = "below min_version"
 # The rules that a schema can't state, by route.
 _INVALID_DETAILS = {
     "POST /v1/retractions": "needs a bound|not seconds|is above last_offset|is not before end_time",
-    "POST /v1/events": "2286 in no unit|suggests another unit",
     "POST /v1/items": "attribute's name must be|attribute names",
     "POST /v1/nodes/remove": "is running|is a storage node",
     "POST /v1/recover": "expected names in either",

@@ -124,7 +124,7 @@ def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path)
         hooks = "hooks"
         checks.not_a_server_error.expected-statuses = ["2xx", "4xx", 503]
         [[operations]]
-        include-name = ["POST /v1/retractions", "POST /v1/items", "POST /v1/events"]
+        include-name = ["POST /v1/retractions", "POST /v1/items"]
         checks.positive_data_acceptance.expected-statuses = [200, 400]
         [[operations]]
         include-name = ["POST /v1/recover", "POST /v1/imports"]

@@ -42,7 +42,7 @@ def test_similar_names_are_ignored():
         ("events", {"action": "click", "verb": "click"}),
         ("events", {"time": 5}),
         ("events", {"timestamp": "soon"}),
-        ("events", {"timestamp": 17104968000}),
+        ("events", {"timestamp": 638461008000000000}),
         ("items", {"price": {"amount": 1}}),
         ("items", dict.fromkeys(map(str, range(100)))),
     ],

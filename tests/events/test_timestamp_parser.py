@@ -1,3 +1,4 @@
+import json
 from datetime import UTC, datetime, timedelta, timezone
 
 import pyarrow as pa
@@ -6,6 +7,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from coengage.core.errors import InvalidEventError
+from coengage.events.decoding import ARROW_MEDIA_TYPE, JSON_MEDIA_TYPE, decode_events
+from coengage.events.messages import decode_messages
+from coengage.events.read_options import ReadOptions
+from coengage.events.tables import read_event_table
 from coengage.events.timestamp_parser import TimestampParser
 
 EXPECTED = 1_710_534_030_000  # 2024-03-15T20:20:30Z
@@ -45,7 +50,7 @@ SPELLINGS = [
 
 
 def parse_values(values, timestamp_format=None):
-    return TimestampParser(timestamp_format).parse(pa.array(values)).to_pylist()
+    return TimestampParser(timestamp_format, checks_units=True).parse(pa.array(values)).to_pylist()
 
 
 @pytest.mark.parametrize("value", [*SPELLINGS, "15/03/2024 20:20:30", 20240315202030, 1710534030, 1710534030000999999])
@@ -124,7 +129,7 @@ def test_hour_after_noon_keeps_its_value_beside_pm_and_is_invalid_beside_am():
     "values", [[99_999_999, 100_000_001], [1710534030, 17104968000], [EXPECTED, 171053403], [EXPECTED, 253402300799000]]
 )
 def test_number_that_contradicts_the_unit_of_its_column_is_refused(values, convert):
-    values, parser = list(map(convert, values)), TimestampParser()
+    values, parser = list(map(convert, values)), TimestampParser(checks_units=True)
     with pytest.raises(InvalidEventError, match=r"row 1.* unit.*--timestamp-format"):
         parse_values(values)
     with pytest.raises(InvalidEventError, match=" unit"):
@@ -137,3 +142,22 @@ def test_column_may_have_old_times_in_one_unit_or_recent_times_in_several():
     assert parse_values([0, 789_652_009, 1710534030]) == [0, 789_652_009_000, EXPECTED]
     assert parse_values([-1, 5, 789_652_009_000, EXPECTED]) == [-1, 5, 789_652_009_000, EXPECTED]
     assert parse_values([-1, 1710534030, EXPECTED]) == [-1, EXPECTED, EXPECTED]
+
+
+def test_only_history_is_refused_for_its_units():
+    numbers = [EXPECTED, 17104968000, 171053403, 5, 253402300799000]
+    expected = [EXPECTED, 17104968000000, 171053403000, 5, 253402300799]
+    records = [{"user_id": "a", "item_id": "b", "timestamp": number} for number in numbers]
+    table, stream = pa.Table.from_pylist(records), pa.BufferOutputStream()
+    with pa.ipc.new_stream(stream, table.schema) as writer:
+        writer.write_table(table)
+    messages = [json.dumps(record).encode() for record in records]
+    for events in (
+        decode_events(json.dumps(records).encode(), JSON_MEDIA_TYPE, ["click"], EXPECTED),
+        decode_events(stream.getvalue().to_pybytes(), ARROW_MEDIA_TYPE, ["click"], EXPECTED),
+        decode_messages(messages, [EXPECTED] * len(messages), ReadOptions(), ["click"])[0],
+        read_event_table(records, default_timestamp=EXPECTED),
+    ):
+        assert events["timestamp"].cast(pa.int64()).to_pylist() == expected
+    with pytest.raises(InvalidEventError, match="in no unit"):
+        read_event_table(records)

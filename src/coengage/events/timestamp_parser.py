@@ -21,8 +21,9 @@ Times = NDArray[np.float64]  # Unix milliseconds; NaN where a value can't be par
 
 NANOSECONDS_PER_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 MIN_UNIX_TIME = 10**8  # A smaller number is in milliseconds.
-# By digit count, the unit that puts a number between the years 1973 and 2286, or 0 if none does.
-INFERRED_UNITS = np.array([10**6] * 9 + [10**9, 10**9, 0, 10**6, 10**6, 0, 10**3, 10**3, 0, 1, 1])
+# By digit count, the unit that puts a number between the years 1973 and 5138.
+INFERRED_UNITS = np.array([10**6] * 9 + [10**9] * 3 + [10**6] * 3 + [10**3] * 3 + [1] * 2)
+IMPLAUSIBLE_DIGIT_COUNTS = (11, 14, 17)  # Of the times after 2286.
 # Of the times from 1973 to 2001. As likely, they are other times in the unit of their column's other numbers.
 UNCERTAIN_DIGIT_COUNTS = (9, 12, 15, 18)
 POWERS_OF_TEN = 10 ** np.arange(19)
@@ -149,12 +150,14 @@ def parse_calendar_numbers(numbers: NDArray[Any]) -> tuple[NDArray[np.bool_], Ti
 class TimestampParser:
     """Parses one input's chunks in order.
 
-    The first chunk that tells day from month decides, and a date that contradicts it is an error. So are numbers in
-    two units, if any has one of UNCERTAIN_DIGIT_COUNTS.
+    The first chunk that tells day from month decides, and a date that contradicts it is an error.
+
+    A number's digit count gives its unit. With `checks_units`, an implausible time is an error, and so are numbers in
+    two units if any has one of UNCERTAIN_DIGIT_COUNTS. That suits only history: no live event is refused for its clock.
     """
 
-    def __init__(self, timestamp_format: str | None = None) -> None:
-        self._format = timestamp_format
+    def __init__(self, timestamp_format: str | None = None, *, checks_units: bool = False) -> None:
+        self._format, self._checks_units = timestamp_format, checks_units
         self._is_day_first: bool | None = None
         self._is_first_text = True
         self._has_date_numbers = self._has_absolute_times = False
@@ -202,16 +205,15 @@ class TimestampParser:
             reject_ambiguous(values, (numbers >= start) & (numbers < end), "may be .NET or Windows ticks", "ns")
         is_calendar, calendar_times = parse_calendar_numbers(numbers)
         digit_counts = np.searchsorted(POWERS_OF_TEN, numbers, side="right")  # 0 for a negative number.
-        self._check_units(values, digit_counts, ~is_calendar & (numbers != 0) & (numbers <= MAX_UNIX_NUMBER))
-        return np.where(
-            is_calendar, calendar_times, convert_units(numbers, np.maximum(INFERRED_UNITS[digit_counts], 1))
-        )
+        if self._checks_units:
+            self._check_units(values, digit_counts, ~is_calendar & (numbers != 0) & (numbers <= MAX_UNIX_NUMBER))
+        return np.where(is_calendar, calendar_times, convert_units(numbers, INFERRED_UNITS[digit_counts]))
 
     def _check_units(self, values: pa.Array, digit_counts: NDArray[np.int64], is_unix_time: NDArray[np.bool_]) -> None:
         for digit_count in pc.unique(digit_counts[is_unix_time]).to_pylist():
             self._digit_counts.add(digit_count)
             has_several_units = len(set(INFERRED_UNITS[list(self._digit_counts)])) > 1
-            if not INFERRED_UNITS[digit_count]:
+            if digit_count in IMPLAUSIBLE_DIGIT_COUNTS:
                 cause = "is between the years 1973 and 2286 in no unit"
             elif has_several_units and not self._digit_counts.isdisjoint(UNCERTAIN_DIGIT_COUNTS):
                 cause = "suggests another unit than the numbers before it"

@@ -15,7 +15,7 @@ from coengage.events.python_values import LIST_TYPES, convert_to_python, convert
 from coengage.events.read_options import ReadOptions
 from coengage.events.readers.base import Chunk
 from coengage.events.readers.cell_ids import CellIdConverter, has_any_byte, reject_matches
-from coengage.events.schema import ID_FIELDS
+from coengage.events.schema import ID_FIELDS, UNKNOWN_TIMESTAMP
 from coengage.events.timestamp_parser import TimestampParser
 from coengage.events.validation import MISSING_VALUE, decode_column, normalize_events
 
@@ -102,7 +102,8 @@ class EventConverter(ChunkConverter):
         super().__init__(options)
         self._event_types = event_types
         self._default_timestamp = default_timestamp
-        self._timestamp_parser = TimestampParser(options.timestamp_format)
+        is_history = default_timestamp == UNKNOWN_TIMESTAMP
+        self._timestamp_parser = TimestampParser(options.timestamp_format, checks_units=is_history)
         self._cell_converters = {field: CellIdConverter(field, options.id_format) for field in ID_FIELDS}
         self._event_type_map = options.event_type_map
 
