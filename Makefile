@@ -9,9 +9,9 @@ install: $(UV)
 demo: install
 	.venv/bin/coengage demo $(DEMO_OPTIONS)
 
-# Many tests start a cluster, so each pytest process gets four cores.
+# Many tests start a cluster, and a pytest process keeps about two cores busy. Three for every eight cores leave some slack.
 test: install
-	.venv/bin/pytest --dist loadfile --no-loadscope-reorder --numprocesses $$(( ($$(nproc) + 3) / 4 ))
+	.venv/bin/pytest --dist loadfile --no-loadscope-reorder --numprocesses $$(( (3 * $$(nproc) + 7) / 8 ))
 
 check: lint
 	.venv/bin/pytest --numprocesses auto --maxprocesses 8 --ignore tests/retrieval/test_bounds.py \

@@ -6,6 +6,7 @@ pytest_plugins = [
     "tests.support.etcd",
     "tests.support.cluster_storage",
     "tests.support.prerequisites",
+    "tests.support.scheduling",
 ]
 
 # Rendering a traceback's local variables can block the event loop until an in-process leader's lease expires.
@@ -17,8 +18,3 @@ settings.register_profile(
     "seeded", derandomize=True, deadline=None, max_examples=50, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("seeded")
-
-
-def pytest_collection_modifyitems(items):
-    """Start the longest test first, so that it doesn't run alone at the end."""
-    items.sort(key=lambda item: item.path.name != "test_bounds.py")
