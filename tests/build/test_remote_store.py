@@ -125,3 +125,13 @@ async def test_cancellation_ends_a_pending_transfer(tmp_path, silent_address):
         asyncio.get_running_loop().call_later(0.1, store.cancellation.set_result, None)
         with pytest.raises(UnavailableError, match="stage has ended"):
             await read_second_row(store, write_row_file([], "rows", ROWS, [silent_address]))
+
+
+async def test_single_read_keeps_only_a_copy_that_existed(tmp_path, holder):
+    file = write_row_file([holder[1]], "rows", ROWS, [holder[0]])
+    async with open_exchange(tmp_path / "reader", [holder[0]]) as exchange:
+        store = RemoteStore(exchange, "build")
+        for expected_names in set(), {file.name}:
+            arrays = await asyncio.to_thread(store.read_arrays_once, file)
+            assert arrays["data"].tobytes() == b"".join(ROWS) and exchange.disk.list_files().keys() == expected_names
+            await asyncio.to_thread(store.read_arrays, file)

@@ -109,9 +109,12 @@ def test_large_log_is_tuned_on_the_served_version_with_all_users_events(tmp_path
     assert second.ranking.trending_weight > 3 and not second.ranking.fusion.protects_new_items
     assert build_version(EVENT_COUNT, second).ranking == second.ranking
 
-    monkeypatch.setattr(LocalStore, "download_files", Mock(side_effect=UnavailableError("the files are lost")))
-    without_files = build_version(EVENT_COUNT, first)
-    assert (without_files.ranking, without_files.tuning) == (first.ranking, first.tuning)
+    assert not [path for path in tmp_path.glob("*/tuning-*") if path.is_file() or any(path.iterdir())]
+
+    for method in "download_files", "read_arrays_once":
+        monkeypatch.setattr(LocalStore, method, Mock(side_effect=UnavailableError("the files are lost")))
+        without_files = build_version(EVENT_COUNT, first)
+        assert (without_files.ranking, without_files.tuning) == (first.ranking, first.tuning)
 
 
 def test_stable_interests_keep_the_graph_first_and_still_show_a_sudden_trend():

@@ -38,6 +38,9 @@ class Store(Protocol):
     def read_arrays(self, file: FileReference) -> Arrays:
         """Map a whole file. A worker downloads it once, and its tasks share the copy."""
 
+    def read_arrays_once(self, file: FileReference) -> Arrays:
+        """Like `read_arrays`, but a downloaded copy takes space only while the result is in use."""
+
     def download_files(self, files: Sequence[FileReference]) -> Path:
         """Return a directory that has `files`. Raise UnavailableError if they need over half of its free space."""
 

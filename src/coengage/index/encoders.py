@@ -34,9 +34,7 @@ _MIN_IDS_PER_BUCKET = 2
 
 def encode_item_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32], degrees: NDArray[np.uint32]) -> Arrays:
     clusters = np.where(degrees > VIRAL_DEGREE, np.uint32(NO_INDEX), codes)
-    return _name_tables(
-        first_index, ids.row_count, item_ids=encode_id_table(ids) | encode_item_codes(clusters, degrees)
-    )
+    return name_tables(first_index, ids.row_count, item_ids=encode_id_table(ids) | encode_item_codes(clusters, degrees))
 
 
 def encode_item_codes(clusters: NDArray[np.uint32], degrees: NDArray[np.uint32]) -> dict[str, NDArray[Any]]:
@@ -49,16 +47,16 @@ def encode_item_lists(
     first_index: int, neighbors: NeighborLists, item_count: int, pruned_shares: NDArray[np.float32] | None = None
 ) -> Arrays:
     table = encode_lists(neighbors, item_count, pruned_shares)
-    return _name_tables(first_index, len(neighbors.offsets) - 1, item_lists=table)
+    return name_tables(first_index, len(neighbors.offsets) - 1, item_lists=table)
 
 
 def encode_item_counts(indexes: range, counts: ItemCounts) -> Arrays:
-    return _name_tables(indexes.start, len(indexes), **{ITEM_COUNTS_NAME: counts._asdict()})
+    return name_tables(indexes.start, len(indexes), **{ITEM_COUNTS_NAME: counts._asdict()})
 
 
 def encode_user_ids(first_index: int, ids: Rows, codes: NDArray[np.uint32]) -> Arrays:
     table = encode_id_table(ids) | {"codes": np.ascontiguousarray(codes[:, :CODE_COUNT], np.uint32)}
-    return _name_tables(first_index, ids.row_count, user_ids=table)
+    return name_tables(first_index, ids.row_count, user_ids=table)
 
 
 def encode_user_lists(
@@ -72,7 +70,7 @@ def encode_user_lists(
 ) -> Arrays:
     offsets, items, weights, times_ms, type_masks, *_ = histories
     entries = create_history_entries(offsets, items, np.log1p(weights / weight_unit), times_ms, type_masks)
-    return _name_tables(
+    return name_tables(
         first_index,
         len(histories.offsets) - 1,
         histories=encode_histories(entries, seed_rank_limit, fingerprints),
@@ -86,7 +84,7 @@ def encode_cluster_lists(first_cluster: int, top_items: NeighborLists, item_coun
     rows = np.repeat(np.arange(cluster_count), np.diff(top_items.offsets))
     totals = np.bincount(rows, top_items.weights)
     lists = top_items._replace(weights=(top_items.weights / np.where(totals == 0, 1, totals)[rows]).astype(np.float32))
-    return _name_tables(first_cluster, cluster_count, cluster_lists=encode_lists(lists, item_count))
+    return name_tables(first_cluster, cluster_count, cluster_lists=encode_lists(lists, item_count))
 
 
 def encode_common(
@@ -112,7 +110,7 @@ def encode_common(
     }
 
 
-def _name_tables(first_index: int, row_count: int, **tables: Arrays) -> Arrays:
+def name_tables(first_index: int, row_count: int, **tables: Arrays) -> Arrays:
     arrays = {"format_version": np.array([FORMAT_VERSION])}
     for table_name, table in tables.items():
         arrays[f"{table_name}.range"] = np.array([0, row_count], np.int64) + int(first_index)

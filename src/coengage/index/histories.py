@@ -12,17 +12,17 @@ A row is a HistoryHeader and three lists of uint32 words:
 import math
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from coengage.core.array_file import Arrays
-from coengage.core.rows import compute_offsets
+from coengage.core.rows import Rows, compute_offsets
 from coengage.graph.aggregation import EventFingerprints
 from coengage.graph.influence import MIN_EARNED_FACTOR
 from coengage.index.formats import ROW_PADDING
 from coengage.index.strengths import LEVELS_PER_OCTAVE, STRENGTHS, UNIT_LEVEL, quantize_strength
 from coengage.jit.arrays import as_uint32, copy_elements, define_view
 from coengage.jit.intrinsics import compile_entry, compile_inline
-from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_size
+from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_dtype, get_size
 from coengage.jit.vectors import find_last_lane
 
 HISTORY_LIMIT = 10_000  # Requests read this many of the newest items. Only deletions and retries need the others.
@@ -165,6 +165,14 @@ def _pack_histories(
         target = get_fingerprints(history)
         copy_elements(target, fingerprints, len(target))
         fingerprints = fingerprints[len(target) :]
+
+
+def locate_item_words(rows: Rows, only_seeds: bool = False) -> NDArray[np.int64]:
+    """Return the positions of the items, or of those with a detail, among the uint32 words of `rows.data`."""
+    headers = rows.data[rows.offsets[:-1, None] + np.arange(HISTORY_HEADER_SIZE)].view(get_dtype(HistoryHeader))[:, 0]
+    offsets = compute_offsets(headers["detail_count" if only_seeds else "item_count"])
+    starts = (rows.offsets[:-1] + HISTORY_HEADER_SIZE) // WORD_SIZE + headers["detail_count"]
+    return np.repeat(starts - offsets[:-1], np.diff(offsets)) + np.arange(offsets[-1])
 
 
 def create_history_entries(*columns: ArrayLike) -> HistoryEntries:

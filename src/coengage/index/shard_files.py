@@ -29,6 +29,12 @@ class FilePart(NamedTuple):
     arrays: Arrays
 
 
+def get_part(file_arrays: Arrays, table_name: str) -> FilePart:
+    prefix = f"{table_name}."
+    arrays = {name.removeprefix(prefix): array for name, array in file_arrays.items() if name.startswith(prefix)}
+    return FilePart(int(arrays["range"][0]), int(arrays["range"][1]), arrays)
+
+
 class ShardFiles:
     def __init__(self, manifest: Manifest, shard: int, files_path: Path) -> None:
         """`files_path` is the directory of the files, or their image."""
@@ -46,13 +52,7 @@ class ShardFiles:
         self._parts = {name: self._collect_parts(name) for name in (*TABLE_NAMES, ITEM_COUNTS_NAME)}
 
     def _collect_parts(self, table_name: str) -> list[FilePart]:
-        prefix = f"{table_name}."
-        tables = [
-            {name.removeprefix(prefix): array for name, array in arrays.items() if name.startswith(prefix)}
-            for arrays in self.files
-            if f"{prefix}range" in arrays
-        ]
-        parts = [FilePart(int(arrays["range"][0]), int(arrays["range"][1]), arrays) for arrays in tables]
+        parts = [get_part(arrays, table_name) for arrays in self.files if f"{table_name}.range" in arrays]
         return sorted((part for part in parts if part.first_index != part.end_index), key=lambda part: part[:2])
 
     def get_parts(self, table: int) -> list[FilePart]:

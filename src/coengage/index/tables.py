@@ -1,5 +1,7 @@
 """Kernel access to the tables of the serving files: from an index to its row, and from an ID to its index."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from coengage.core.slots import SLOT_BITS, SLOT_COUNT
@@ -59,20 +61,24 @@ class Lookup(Struct):
 
 
 def create_table(files: ShardFiles, table: int) -> Table:
-    boundaries, slot_parts = files.get_boundaries(table), np.full(SLOT_COUNT, _NO_PART, np.int32)
-    parts = [_describe_part(part) for part in files.get_parts(table)]
+    return describe_table(files.get_parts(table), files.get_boundaries(table)[-1], files.get_index_count(table))
+
+
+def describe_table(file_parts: Sequence[FilePart], row_count: int, index_count: int = 0) -> Table:
+    """The entries of a table of lists are below `index_count`."""
+    parts, slot_parts = [_describe_part(part) for part in file_parts], np.full(SLOT_COUNT, _NO_PART, np.int32)
     for number, part in enumerate(parts):
         if part.cell_size:
             slot_parts[part.first_slot :][: (len(part.directory) - 1) // part.buckets_per_slot] = number
-    shift = max(0, boundaries[-1].bit_length() - _ROUTE_BITS)
+    shift = max(0, row_count.bit_length() - _ROUTE_BITS)
     routes = np.searchsorted([part.end_index for part in parts], np.arange(1 << _ROUTE_BITS) << shift, side="right")
     return Table(
         parts=Array.from_structs(Part, parts),
         routes=Array.convert(Int32, routes),
         route_shift=shift,
         slot_parts=Array(Int32, slot_parts),
-        row_count=boundaries[-1],
-        coding=create_coding(files.get_index_count(table)),
+        row_count=row_count,
+        coding=create_coding(index_count),
     )
 
 

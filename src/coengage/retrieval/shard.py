@@ -11,23 +11,22 @@ from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import MAX_ID_BYTES
-from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, decode_ids, encode_ids
+from coengage.index.encoded_ids import COPY_SIZE, MAX_ENCODED_SIZE, decode_ids
 from coengage.index.formats import ITEM_IDS, TABLE_NAMES
-from coengage.index.lists import MAX_LIST_LENGTH, DecodedList, decode_list
+from coengage.index.lists import DecodedList
 from coengage.index.shard_files import ShardFiles
-from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup, Table
-from coengage.jit.memory import allocate_array, map_huge_pages, touch_resident_pages
-from coengage.jit.types import Array, Bytes, UInt8, UInt32, get_dtype
+from coengage.index.tables import Table
+from coengage.jit.memory import map_huge_pages, touch_resident_pages
+from coengage.jit.types import Array, Bytes, UInt8, UInt32
 from coengage.live.items import write_new_ids
 from coengage.live.state import DEFAULT_LIVE_BYTES, map_live_state
 from coengage.retrieval.graph import create_graph
-from coengage.retrieval.graph_reads import Node, write_degrees, write_ids, write_list, write_nodes
+from coengage.retrieval.graph_reads import read_degrees, read_ids, read_lists, read_nodes
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
 
 WeightedIndexes = tuple[NDArray[np.uint32], NDArray[np.float64]]
 # A batch of responses whose IDs are the longest, with each byte escaped as six. Replies are smaller.
 _OUTPUT_CAPACITY = MAX_BATCH_SIZE * (MAX_COUNT + 1) * (6 * MAX_ID_BYTES + 32)
-_MAX_ID_COUNT = 16_000  # Per kernel call, which bounds the memory of the longest IDs.
 
 
 class Shard:
@@ -48,7 +47,6 @@ class Shard:
         self.live, self._live_regions = map_live_state(self.files, number, live_path, pool_window, live_bytes)
         self.output = map_huge_pages(_OUTPUT_CAPACITY)
         self.output_bytes: Bytes = Array(UInt8, self.output)
-        self._lookups = allocate_array(Lookup, LOOKUP_BLOCK_LENGTH)
 
     def touch_pages(self) -> None:
         for arrays in self.files.files:
@@ -65,17 +63,10 @@ class Shard:
 
     def find_nodes(self, table: int, ids: Rows) -> NDArray[np.void]:
         """Return a Node for each of `ids`. Users must belong to this shard."""
-        nodes = np.empty(ids.row_count, get_dtype(Node))
-        write_nodes(self._get_table(table), Array(UInt8, encode_ids(ids)), self._lookups, Array(Node, nodes))
-        return nodes
+        return read_nodes(self._get_table(table), ids)
 
     def read_ids(self, table: int, indexes: NDArray[np.uint32]) -> list[str]:
-        ids: list[str] = []
-        for start in range(0, len(indexes), _MAX_ID_COUNT):
-            block = Array[int](UInt32, np.ascontiguousarray(indexes[start : start + _MAX_ID_COUNT]))
-            size = write_ids(self._get_table(table), block, self.output_bytes)
-            ids += decode_ids(self.output[: size + COPY_SIZE], len(block.values))
-        return ids
+        return read_ids(self._get_table(table), indexes)
 
     def read_item_ids(self, keys: NDArray[np.uint32]) -> list[str]:
         """Return the IDs of items of the version, and of new items."""
@@ -88,9 +79,7 @@ class Shard:
         return ids.tolist()
 
     def read_degrees(self, items: NDArray[np.uint32]) -> NDArray[np.uint32]:
-        degrees = np.empty(len(items), np.uint32)
-        write_degrees(self.graph.item_ids, Array(UInt32, np.ascontiguousarray(items)), Array(UInt32, degrees))
-        return degrees
+        return read_degrees(self.graph.item_ids, items)
 
     def count_item_users(self, items: NDArray[np.uint32]) -> tuple[NDArray[np.uint32], bool]:
         """Return the degrees, and whether they are exact.
@@ -102,8 +91,7 @@ class Shard:
         return counts[items], self.manifest.shard_count == 1 and bool(counts[self.files.item_count] == 0)
 
     def read_lists(self, table: int, indexes: NDArray[np.uint32]) -> list[DecodedList]:
-        lists, words = self._get_table(table), allocate_array(UInt32, 1 + MAX_LIST_LENGTH)
-        return [decode_list(lists.coding, words.values, write_list(lists, index, words)) for index in indexes.tolist()]
+        return read_lists(self._get_table(table), indexes)
 
     def _get_table(self, table: int) -> Table:
         return getattr(self.graph, TABLE_NAMES[table])

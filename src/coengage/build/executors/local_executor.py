@@ -35,6 +35,8 @@ class LocalStore:
     def read_arrays(self, file: FileReference) -> Arrays:
         return map_arrays(self.directory / file.name)
 
+    read_arrays_once = read_arrays
+
     def download_files(self, files: Sequence[FileReference]) -> Path:
         return self.directory
 

@@ -15,7 +15,7 @@ from typing import Any
 from coengage.build.executor import Result, RowFiles, encode_output
 from coengage.build.executors.file_exchange import FileExchange
 from coengage.build.executors.file_groups import FileGroups, GroupRequest
-from coengage.core.array_file import Arrays, map_file
+from coengage.core.array_file import Arrays, map_arrays, map_file
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.row_ranges import RowRanges, concatenate_ranges
@@ -80,6 +80,15 @@ class RemoteStore:
             self._run(self.exchange.download_file(file))
         self.network_bytes += file.size
         return self.exchange.disk.open_arrays(file.name, file.checksum)
+
+    def read_arrays_once(self, file: FileReference) -> Arrays:
+        if (path := self.exchange.disk.get_path(file.name)).exists():
+            return self.read_arrays(file)
+        self._run(self.exchange.download_file(file))
+        self.network_bytes += file.size
+        arrays = map_arrays(path)
+        path.unlink()
+        return arrays
 
     def download_files(self, files: Sequence[FileReference]) -> Path:
         size, free_bytes = sum(file.size for file in files), self.exchange.disk.get_free_bytes()

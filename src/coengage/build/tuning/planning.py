@@ -1,5 +1,6 @@
 """Decides whether a build tunes the ranking, and on which data. See docs/ranking.md."""
 
+import functools
 import json
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -10,12 +11,13 @@ from coengage.build.stages.aggregates import GraphEvents
 from coengage.build.tuning.replay import ReplayInputs, tune_on_replay
 from coengage.build.tuning.sample import SampleProperties, get_sample_share
 from coengage.build.tuning.search import tune_on_holdout
-from coengage.build.tuning.served_version import plan_version_replay
+from coengage.build.tuning.served_version import select_window, tune_on_version
 from coengage.build.tuning.trials import write_trial_data
 from coengage.config import Config
 from coengage.config.ranking import RankingConfig
 from coengage.core.files import compute_checksum
 from coengage.core.manifest import Manifest, Tuning
+from coengage.index.formats import FORMAT_VERSION
 
 MAX_AGE_MS = 86_400_000
 MAX_SIZE_CHANGE = 0.1
@@ -62,10 +64,13 @@ def _plan_from_version(
     is_reusable = is_current(version.tuning, source.event_count, tuning.cut_time_ms)
     needs_replay = tuning.data == "sample" and (version.tuning.data == "sample" or not is_reusable)
     is_similar = source.event_count <= _MAX_GROWTH * version.event_count
-    if needs_replay and is_similar and (run_replay := plan_version_replay(executor, source, config, version)):
+    can_replay = is_similar and version.serving_format_version == FORMAT_VERSION
+    get_window = functools.cache(lambda: select_window(executor, source, config, version))
+    # The build waits for the window only if its graph parameters depend on that.
+    if needs_replay and can_replay and (is_reusable or get_window()):
 
         def finish_tuning() -> tuple[RankingConfig, Tuning | None]:
-            ranking = run_replay()
+            ranking = tune_on_version(executor, source, config, version, window) if (window := get_window()) else None
             return (ranking, replace(tuning, data="version")) if ranking else (version.ranking, version.tuning)
 
         return TuningPlan(version.ranking, finish_tuning)
