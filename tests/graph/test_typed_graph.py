@@ -49,7 +49,7 @@ def test_unsampled_joins_agree_with_nested_loops(rows):
     user_degrees, item_degrees = np.diff(histories.offsets), np.bincount(histories.items)
     decay, strengths = 2.0 ** (histories.timestamps - 3), histories.strengths / (histories.strengths + 1 / 16)
     target_factors = item_degrees**-0.3 * np.sqrt(np.bincount(histories.items, decay) / item_degrees)
-    positions = np.cumsum(weights.compute_time_steps(histories.timestamps), dtype=int)
+    positions = np.cumsum(np.diff(histories.timestamps, prepend=0) != 0)
     proximity = weights.compute_proximity(RANKING)
 
     expected = {USER: defaultdict(Counter), ITEM: defaultdict(Counter)}
@@ -69,7 +69,7 @@ def test_unsampled_joins_agree_with_nested_loops(rows):
     for item, item_users in engagers.items():
         for source, target in permutations(item_users, 2):
             degrees = np.array([user_degrees[source], item_degrees[item], user_degrees[target]])
-            expected[USER][source][target] += weights.compute_user_join_factors(degrees).prod()
+            expected[USER][source][target] += degrees.prod() ** -0.5
 
     # An I-I weight is the ratio of two quantized sums, so it has twice their error, times `edge_exponent`.
     for node_type in NodeType:

@@ -18,8 +18,12 @@ def _mix_into(hashes: NDArray[np.uint64], values: NDArray[np.uint64]) -> None:
         hashes[index] = mix_bits(hashes[index] ^ values[index])
 
 
+def get_initial_hash(seed: int) -> np.uint64:
+    return np.uint64((seed + 1) * 0x9E3779B97F4A7C15 % CHECKSUM_MODULUS)
+
+
 def hash_columns(seed: int, *columns: NDArray[np.integer[Any]]) -> NDArray[np.uint64]:
-    hashes = np.full(len(columns[0]), (seed + 1) * 0x9E3779B97F4A7C15 % CHECKSUM_MODULUS, np.uint64)
+    hashes = np.full(len(columns[0]), get_initial_hash(seed))
     for column in columns:
         _mix_into(hashes, column.astype(np.uint64))
     return hashes

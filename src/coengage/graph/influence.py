@@ -3,7 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.jit.casts import to_float32
 from coengage.jit.compile import compile_kernel
+from coengage.jit.intrinsics import compile_inline
 
 _DAY_MS = 86_400_000
 # A rate's limit is the larger of its minimum and _LIMIT_FACTOR times the users' 95th percentile.
@@ -73,13 +75,12 @@ def compute_trend_weights(degrees: NDArray[np.int64]) -> NDArray[np.float32]:
     return np.square((degrees / established_degree).clip(MIN_EARNED_FACTOR, 1), dtype=np.float32)
 
 
-def compute_earned_influence(
-    user_degrees: NDArray[np.uint32], item_degrees: NDArray[np.uint32], established_degree: int
-) -> NDArray[np.float32]:
-    """Return each user's factor in (0, 1] in an item's I-I edges. A more popular item requires a longer history.
+@compile_inline
+def compute_earned_influence(user_degree: int, item_degree: int, established_degree: int) -> float:
+    """Return a user's factor in (0, 1] in an item's I-I edges. A more popular item requires a longer history.
 
     Without this factor, `user_exponent` would give the newest accounts the most weight.
     """
-    required_degrees = np.minimum(item_degrees.astype(np.float32) / _ENGAGERS_PER_REQUIRED_ITEM, established_degree)
-    shares = np.minimum(user_degrees.astype(np.float32) / required_degrees, 1)
-    return shares * shares * shares
+    required_count = min(item_degree, _ENGAGERS_PER_REQUIRED_ITEM * established_degree)
+    share = min(to_float32(_ENGAGERS_PER_REQUIRED_ITEM * user_degree) / to_float32(required_count), to_float32(1))
+    return share * share * share

@@ -24,6 +24,14 @@ _CODES_PER_OCTAVE = 5, 6, 8
 _MIN_WEIGHT = 2.0**-52
 
 
+def round_weights(weights: NDArray[np.float32], shift: int = SCORE_SHIFT) -> NDArray[np.float32]:
+    """Round away the lowest `shift` bits in place, so that bit packing omits them."""
+    bits = weights.view(np.uint32)
+    bits += 1 << shift - 1
+    bits &= 2**32 - 2**shift
+    return weights
+
+
 def pack_lists(lists: NeighborLists) -> Rows:
     entries = np.empty(len(lists.indexes), STORED_ENTRY)
     entries["index"], entries["score"] = lists.indexes, lists.weights.view(np.uint32) >> SCORE_SHIFT

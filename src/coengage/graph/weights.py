@@ -13,6 +13,8 @@ from coengage.graph.influence import compute_earned_influence
 from coengage.graph.lists import repeat_weights, sum_rows
 from coengage.graph.packing import SCORE_SHIFT
 from coengage.graph.sorting import Integers, mark_run_starts
+from coengage.jit.casts import to_float32
+from coengage.jit.intrinsics import compile_inline
 
 DECAY_FLOOR = 1e-3
 _HEAVIEST_TYPE_UNITS = 4  # With the default weights, a click is one unit.
@@ -27,7 +29,7 @@ MIN_HUB_DEGREE = 4096
 HUB_SHARE = 0.002
 _RECENT_SEED_SHARE, _RECENCY_STEP_COUNT, _MAX_RECENCY_SAMPLE_SIZE = 0.9, 16, 8192
 _MAX_DISTANCE = 256
-_MIN_FACTOR = 1e-18  # Keeps the products of factors from underflowing.
+_MIN_FACTOR = 1e-15  # Keeps the products of factors from underflowing.
 
 
 class LogSummary(NamedTuple):
@@ -53,7 +55,7 @@ class ItemStatistics(NamedTuple):
     paired_popularity: NDArray[np.float32]
 
 
-def _raise_degrees(degrees: Integers, exponent: float) -> NDArray[np.float32]:
+def raise_degrees(degrees: Integers, exponent: float) -> NDArray[np.float32]:
     return np.maximum(degrees, 1).astype(np.float32) ** np.float32(-exponent)
 
 
@@ -80,7 +82,7 @@ def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
 
 def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each history entry's contribution to the popular list and to its cluster's top items."""
-    user_factors = repeat_weights(_raise_degrees(np.diff(histories.offsets), 0.5), histories.offsets)
+    user_factors = repeat_weights(raise_degrees(np.diff(histories.offsets), 0.5), histories.offsets)
     return user_factors * np.log1p(_HEAVIEST_TYPE_UNITS * histories.strengths) * decay
 
 
@@ -120,26 +122,22 @@ def compute_target_factors(statistics: ItemStatistics, pair_count: int, ranking:
     degrees = np.maximum(statistics.degrees, 1)
     recency = np.sqrt(np.maximum(statistics.decayed_degrees / degrees, DECAY_FLOOR))
     damping = np.minimum(max(MIN_HUB_DEGREE, HUB_SHARE * pair_count) / degrees, 1)
-    return (_raise_degrees(degrees, ranking.popularity_exponent) * recency * damping).astype(np.float32)
+    return (raise_degrees(degrees, ranking.popularity_exponent) * recency * damping).astype(np.float32)
 
 
+@compile_inline
 def compute_item_join_factors(
-    histories: Histories,
-    user_degrees: NDArray[np.uint32],
-    item_degrees: NDArray[np.uint32],
-    decay: NDArray[np.float32],
-    log: LogSummary,
-    ranking: RankingConfig,
-) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-    """Return each history entry's factor in the I-I terms whose source it is, and in those whose target it is.
+    strength: float, decay: float, user_degree: int, item_degree: int, established_degree: int
+) -> tuple[float, float]:
+    """Return a history entry's factor in the I-I terms whose source it is, and in those whose target it is.
 
-    All arrays are by entry. With the item's target factor, a term decays by the geometric mean of the target entry's
-    decay and the mean decay of the target item's engagers, which has less variance than the entry's decay alone.
+    The first is further divided by `user_degree ** user_exponent`. With the item's target factor, a term decays by the
+    geometric mean of the target entry's decay and the mean decay of the target item's engagers, which has less variance
+    than the entry's decay alone.
     """
-    strengths = histories.strengths * (1 + _SATURATION_STRENGTH) / (histories.strengths + _SATURATION_STRENGTH)
-    source_factors = _raise_degrees(user_degrees, ranking.user_exponent) * strengths
-    source_factors *= compute_earned_influence(user_degrees, item_degrees, log.established_degree)
-    return np.maximum(source_factors, _MIN_FACTOR), strengths * np.maximum(np.sqrt(decay), DECAY_FLOOR)
+    saturated = strength * to_float32(1 + _SATURATION_STRENGTH) / (strength + to_float32(_SATURATION_STRENGTH))
+    source_factor = saturated * compute_earned_influence(user_degree, item_degree, established_degree)
+    return max(source_factor, to_float32(_MIN_FACTOR)), saturated * max(np.sqrt(decay), to_float32(DECAY_FLOOR))
 
 
 def sharpen_edges(edges: NeighborLists, ranking: RankingConfig) -> NeighborLists:
@@ -151,11 +149,6 @@ def sharpen_edges(edges: NeighborLists, ranking: RankingConfig) -> NeighborLists
     return edges._replace(weights=weights)
 
 
-def compute_time_steps(times: NDArray[np.int64]) -> NDArray[np.uint8]:
-    """Return each history entry's distance from the previous entry: 0 for equal times, otherwise 1."""
-    return (np.diff(times, prepend=0) != 0).view(np.uint8)
-
-
 def compute_proximity(ranking: RankingConfig) -> NDArray[np.float32]:
     """Return the factor of an I-I term by how many entries older its target is than its source. The ends extend."""
     distances = np.arange(-_MAX_DISTANCE, _MAX_DISTANCE + 1)
@@ -163,14 +156,18 @@ def compute_proximity(ranking: RankingConfig) -> NDArray[np.float32]:
     return (factors * np.where(distances > 0, ranking.backward_weight, 1)).astype(np.float32)
 
 
-def compute_user_join_factors(degrees: NDArray[np.uint32]) -> NDArray[np.float32]:
+@compile_inline
+def compute_user_join_factor(degree: int) -> float:
     """Return a node's factor in a U-U term: the same for the source, the common item and the target."""
-    return _raise_degrees(degrees, 0.5)
+    return to_float32(1) / np.sqrt(to_float32(degree))
 
 
-def compute_user_item_weights(
-    weights: NDArray[np.float32], recency_ranks: NDArray[np.int64], target_factors: NDArray[np.float32], log: LogSummary
-) -> NDArray[np.float32]:
-    """Return U-I edge weights from summed event `weights`. The newest item has rank 0."""
-    levels = np.log1p(weights / np.float64(log.weight_unit), dtype=np.float32).clip(_MIN_FACTOR)
-    return levels * (recency_ranks + 1).astype(np.float32) ** np.float32(-0.25) * target_factors
+def compute_edge_levels(weights: NDArray[np.float32], log: LogSummary) -> NDArray[np.float32]:
+    """A U-I edge's weight is this level of its summed event `weights`, times its recency and its item's factor."""
+    levels = np.log1p(np.divide(weights, np.float64(log.weight_unit), out=np.empty_like(weights)))
+    return np.maximum(levels, np.float32(_MIN_FACTOR), out=levels)
+
+
+def compute_recency_factors(rank_count: int) -> NDArray[np.float32]:
+    """The newest item has rank 0."""
+    return raise_degrees(np.arange(1, rank_count + 1), 0.25)

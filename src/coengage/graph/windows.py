@@ -3,18 +3,36 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.core.rows import NeighborLists, compute_offsets
 from coengage.graph.budgets import SamplingBudget
-from coengage.graph.lists import repeat_weights, sum_rows, truncate_rows
-from coengage.graph.products import References
-from coengage.graph.selection import select_top
-from coengage.graph.sorting import Integers
-from coengage.graph.weights import LogSummary, compute_user_join_factors
+from coengage.graph.selection import TopLists
+from coengage.graph.weights import compute_user_join_factor
+from coengage.jit.casts import to_float32
+from coengage.jit.intrinsics import compile_inline
+from coengage.jit.types import Array, Float32, Struct, UInt32
 
+TIE_BITS = 12  # The low bits of a window key. They give a window's users a pseudorandom order.
 # At least one in this many engagers is in a window, which bounds the readers of each window.
 _MAX_SAMPLING_INTERVAL = 64
 _LONG_HISTORY_LENGTH = 128  # From this length, a user's term limit grows in proportion, like the cost of the I-I join.
 _POOL_FACTOR = 4  # Up to this multiple of `engager_count`, all of an item's engagers are in its windows.
+
+
+class WindowCandidate(Struct):
+    """The window that a user may read for one item of the history."""
+
+    window: int  # A row number in the U-U operand.
+    degree: UInt32
+    window_length: UInt32
+
+
+class WindowReferences(Struct):
+    """What References (products.py) are made of."""
+
+    offsets: Array[int]
+    rows: Array[int]
+    weights: Array[Float32]
+    intervals: Array[Float32]  # The inverse probabilities of the terms.
+    prior_weights: Array[Float32]
 
 
 def get_pool_sizes(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArray[np.uint32]:
@@ -29,63 +47,40 @@ def count_windows(degrees: NDArray[np.uint32], budget: SamplingBudget) -> NDArra
     return (get_pool_sizes(degrees, budget) + budget.window_length - 1) // budget.window_length
 
 
-def assign_windows(hashes: NDArray[np.uint32], window_counts: NDArray[np.uint32]) -> NDArray[np.int64]:
+@compile_inline
+def assign_window(random_bits: int, window_count: int) -> int:
     """Windows are hash ranges, so most of a window's users stay together when the item gains a window."""
-    return hashes * window_counts.astype(np.int64) >> 32
+    return random_bits * window_count >> 32
 
 
-def _sample_by_priority(
-    priorities: NeighborLists, window_lengths: NDArray[np.uint32], budget: SamplingBudget
-) -> tuple[NeighborLists, NDArray[np.float32]]:
-    """Return each row's highest priorities that fit the budget, and the row's next priority, or 0 if none is left."""
-    term_limits = (
-        budget.user_term_count * np.diff(priorities.offsets).clip(_LONG_HISTORY_LENGTH) // _LONG_HISTORY_LENGTH
-    )
-    ranked = select_top(priorities, term_limits + 1)
-    starts, ends = ranked.offsets[:-1], ranked.offsets[1:]
-    term_offsets = compute_offsets(window_lengths[ranked.indexes])
-    lengths = np.minimum(np.searchsorted(term_offsets, term_offsets[starts] + term_limits), ends) - starts
-    thresholds = np.append(ranked.weights, np.float32(0))[np.where(starts + lengths < ends, starts + lengths, -1)]
-    return truncate_rows(ranked, lengths), thresholds
-
-
+@compile_inline
 def select_windows(
-    offsets: NDArray[np.int64],
-    user_degrees: NDArray[np.uint32],
-    item_degrees: NDArray[np.uint32],
-    first_windows: Integers,
-    priority_bits: NDArray[np.uint32],
-    reader_hashes: NDArray[np.uint32],
-    log: LogSummary,
-    budget: SamplingBudget,
-) -> References:
-    """Return the windows that each user reads. `offsets` delimits the users' entries in the four entry arrays.
+    ranked: TopLists,
+    candidates: Array[WindowCandidate],
+    user_degree: int,
+    user_term_count: int,
+    pair_count: int,
+    output: WindowReferences,
+    user: int,
+) -> None:
+    """Append the windows of the highest priorities that fit the budget. The only row of `ranked` has all candidates.
 
-    Items with another engager are drawn in proportion to their U-U factor, by priority sampling.
+    This is priority sampling, so items with another engager are drawn in proportion to their U-U factor.
     """
-    entries = np.flatnonzero(item_degrees > 1)
-    offsets, degrees = np.searchsorted(entries, offsets), item_degrees[entries]
-    factors, window_counts = compute_user_join_factors(degrees), count_windows(degrees, budget)
-    window_lengths = get_pool_sizes(degrees, budget) // window_counts
-    priorities = factors * 2**32 / (priority_bits[entries].astype(np.float32) + 1)
-    candidates = NeighborLists(offsets, np.arange(len(entries), dtype=np.uint32), priorities)
-    sample, thresholds = _sample_by_priority(candidates, window_lengths, budget)
-    selected, user_factors = sample.indexes.astype(np.int64), compute_user_join_factors(user_degrees)
-
+    candidate_count, start, count = ranked.offsets[1], output.offsets[user], 0
+    term_budget = user_term_count * max(candidate_count, _LONG_HISTORY_LENGTH) // _LONG_HISTORY_LENGTH
+    while count < candidate_count and term_budget > 0:
+        term_budget, count = term_budget - candidates[ranked.indexes[count]].window_length, count + 1
+    threshold = ranked.weights[count] if count < candidate_count else 0.0
+    user_factor, unread_terms = compute_user_join_factor(user_degree), 0.0
     # A candidate with `d` items is expected to have an unread item with probability `d * degree / pair_count`.
-    unread_terms = factors * degrees.astype(np.float32)
-    unread_terms[selected] = 0
-    prior_weights = sum_rows(unread_terms, offsets) * user_factors / max(log.pair_count, 1)
-
-    factors = factors[selected]
-    intervals = np.maximum(repeat_weights(thresholds, sample.offsets) / factors, 1)
-    intervals *= degrees[selected] / window_lengths[selected]
-    weights = factors * repeat_weights(user_factors, sample.offsets)
-    return References(
-        sample.offsets,
-        # `reader_hashes` differ from the hashes that assign users to windows. Otherwise a window would be a clique.
-        (first_windows[entries] + assign_windows(reader_hashes[entries], window_counts))[selected],
-        weights,
-        repeat_weights=weights * np.cbrt(intervals),  # The unbiased factor, `intervals`, has too much variance.
-        prior_weights=repeat_weights(prior_weights, sample.offsets),
-    )
+    for rank in range(count, candidate_count):
+        degree = candidates[ranked.indexes[rank]].degree
+        unread_terms += compute_user_join_factor(degree) * to_float32(degree)
+    for rank in range(count):
+        candidate = candidates[ranked.indexes[rank]]
+        factor = compute_user_join_factor(candidate.degree)
+        output.rows[start + rank], output.weights[start + rank] = candidate.window, factor * user_factor
+        output.intervals[start + rank] = max(threshold / factor, 1) * candidate.degree / candidate.window_length
+        output.prior_weights[start + rank] = unread_terms * user_factor / max(pair_count, 1)
+    output.offsets[user + 1] = start + count

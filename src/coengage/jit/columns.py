@@ -3,6 +3,7 @@
 from typing import Any, TypeVar, get_args
 
 import numpy as np
+from numpy.typing import NDArray
 
 from coengage.jit.types import Array, Struct, get_dtype, is_struct
 
@@ -24,3 +25,8 @@ def allocate_struct(declaration: type[Columns], length: int) -> Columns:
     """Return a `declaration` whose fields are uninitialized Arrays of `length`."""
     fields = declaration.__annotations__.values()
     return create_struct(declaration, *(np.empty(length, get_dtype(*get_args(field))) for field in fields))
+
+
+def list_columns(struct: Struct) -> list[NDArray[Any]]:
+    """Return the values of a Struct whose fields are Arrays."""
+    return [getattr(struct, name).values for name in type(struct).__annotations__]

@@ -27,12 +27,11 @@ from coengage.core.files import FileReference
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.aggregation import Histories
 from coengage.graph.coengagement import compute_item_edges, compute_user_edges, group_engagements
-from coengage.graph.gather import take_columns, take_elements
+from coengage.graph.gather import take_elements
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_pagerank, pack_transitions
 from coengage.graph.products import Operand, References
 from coengage.graph.records import get_record_count, sample_edges
 from coengage.graph.sampling import Engagements, ItemFeatures, sample_users
-from coengage.graph.sorting import sort_lexically
 
 
 def get_table_name(source_type: NodeType, target_type: NodeType, kind: str) -> str:
@@ -122,8 +121,7 @@ def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> Samp
         plan.lists.cross_type_edges,
         plan.config.seed,
     )
-    engagements = take_columns(sample.engagements, sort_lexically(sample.engagements.items))
-    engagements = engagements._replace(segments=engagements.segments.astype(np.uint32))
+    engagements = sample.engagements
     offsets = np.searchsorted(engagements.items, plan.boundaries[NodeType.ITEM])
     return SampleResult(
         HistoryFiles(history_file, write_messages(store, "item-indexes", partition, [_ItemIndexes(features.indexes)])),

@@ -13,31 +13,20 @@ from coengage.build.tables import select_columns
 from coengage.build.tuning.sample import ValidationSample
 from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NO_INDEX, NeighborLists, compute_offsets
-from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import ListBudget, SamplingBudget, get_lengths, get_list_budget, get_sampling_budget
 from coengage.graph.coengagement import MAX_DEGREE_WITH_USER_EDGES, compute_item_edges
-from coengage.graph.lists import get_entry_rows, repeat_rows, scale_rows, truncate_rows
-from coengage.graph.packing import pack_operand
+from coengage.graph.lists import scale_rows, truncate_rows
+from coengage.graph.packing import MIN_ENTRY_BYTES
 from coengage.graph.pagerank import NodeType, SourceNodes, compute_transition_factors
 from coengage.graph.products import Operand, References
-from coengage.graph.sampling import (
-    create_item_features,
-    draw_random_bits,
-    sample_item_join,
-    select_graph_entries,
-    split_segments,
-)
+from coengage.graph.sampling import UserSample, create_item_features, sample_users
 from coengage.graph.single_block import TypedGraph, build_typed_graph, create_operand, summarize_log
-from coengage.graph.sorting import sort_lexically
 from coengage.graph.weights import (
     ItemStatistics,
     LogSummary,
-    compute_decay,
-    compute_item_join_factors,
     compute_item_statistics,
-    compute_popularity_terms,
-    compute_target_factors,
     find_newest_time,
+    raise_degrees,
     sharpen_edges,
 )
 
@@ -50,11 +39,8 @@ class SharedJoin(NamedTuple):
     """The operands of the I-I join, without the weights that a ranking determines."""
 
     uses_pagerank: NDArray[np.bool_]  # One element.
-    histories: Histories  # The entries that make edges.
-    references: References  # Of the validation users' items only, for source factors of 1.
-    reference_entries: NDArray[np.int64]  # In `histories`.
-    segment_offsets: NDArray[np.int64]
-    time_steps: NDArray[np.uint8]
+    references: References  # Of the validation users' items only, for a `user_exponent` of 0.
+    user_degrees: NDArray[np.uint32]  # By reference.
 
 
 class ListBlock(NamedTuple):
@@ -74,34 +60,30 @@ def _mark_seeds(sample: ValidationSample) -> NDArray[np.bool_]:
     return np.bincount(sample.user_histories.items, minlength=sample.item_ids.row_count) > 0
 
 
-def prepare_join(sample: ValidationSample, task_memory: float = np.inf) -> SharedJoin:
-    sampling, budget = get_budgets(sample)
-    statistics = compute_item_statistics(sample.histories, 0, RankingConfig())
-    features, _ = create_item_features(statistics, len(sample.histories.items), RankingConfig(), sampling)
-    histories, degrees = select_graph_entries(sample.histories, sampling), statistics.degrees
-    terms = compute_popularity_terms(histories, np.ones_like(histories.strengths))
-    probabilities = sample_item_join(
-        select_columns(features, histories.items), terms, draw_random_bits(histories, 0)[0]
-    )
-    entries = np.flatnonzero(probabilities * _mark_seeds(sample)[histories.items])
-    entries = entries[sort_lexically(histories.items[entries])]
+def _sample_users(
+    sample: ValidationSample, statistics: ItemStatistics, log: LogSummary, ranking: RankingConfig
+) -> UserSample:
+    sampling, _ = get_budgets(sample)
+    features, _ = create_item_features(statistics, log.pair_count, ranking, sampling)
+    return sample_users(sample.histories, 0, features, log, ranking, sampling, edge_cap=0, seed=0)
 
-    segment_offsets, time_steps, time_positions = split_segments(
-        histories.offsets, histories.timestamps, sampling.segment_length
-    )
-    segments = get_entry_rows(segment_offsets)
-    term_counts = np.bincount(histories.items, np.diff(segment_offsets)[segments] - 1, len(degrees))
+
+def prepare_join(sample: ValidationSample, task_memory: float = np.inf) -> SharedJoin:
+    ranking, budget = RankingConfig(user_exponent=0), get_budgets(sample)[1]
+    statistics = compute_item_statistics(sample.histories, 0, ranking)
+    users, degrees = _sample_users(sample, statistics, summarize_log(sample.histories, 0), ranking), statistics.degrees
+    joined = select_columns(users.engagements, np.flatnonzero(users.engagements.probabilities))
+    segment_lengths = np.diff(users.segments.offsets) // MIN_ENTRY_BYTES
+    term_counts = np.bincount(joined.items, segment_lengths[joined.segments] - 1, len(degrees))
     caps = get_lengths(degrees, budget.min_item_edges, budget.max_item_edges).clip(max=len(degrees))
-    offsets = compute_offsets(np.bincount(histories.items[entries], minlength=len(degrees)))
-    weights = np.ones(len(entries), np.float32)
+    joined = select_columns(joined, np.flatnonzero(_mark_seeds(sample)[joined.items]))
+    offsets, time_positions = compute_offsets(np.bincount(joined.items, minlength=len(degrees))), joined.time_positions
     max_edge_count = min(_MAX_PAGERANK_EDGES, task_memory / _BYTES_PER_PAGERANK_EDGE)
+    weights = joined.weights
     return SharedJoin(
         np.minimum(term_counts, caps).sum(keepdims=True) <= max_edge_count,
-        histories,
-        References(offsets, segments[entries], weights, time_positions[entries], weights / probabilities[entries]),
-        entries,
-        segment_offsets,
-        time_steps,
+        References(offsets, joined.segments, weights, time_positions.astype(np.uint16), weights / joined.probabilities),
+        np.diff(sample.histories.offsets).astype(np.uint32)[joined.users],
     )
 
 
@@ -150,23 +132,18 @@ def plan_item_lists(
     sample: ValidationSample, join: SharedJoin, statistics: ItemStatistics, rankings: Sequence[RankingConfig]
 ) -> list[ListBlock]:
     """Plan the lists of the validation users' items. `rankings` differ only in `edge_exponent`, and share one join."""
-    ranking, histories = rankings[0], join.histories
+    ranking = rankings[0]
     newest_time = find_newest_time(np.append(sample.histories.timestamps, sample.held_out_times), ranking)
     log = summarize_log(sample.histories, newest_time)
     if join.uses_pagerank[0]:
         return [ListBlock(0, partial(_compute_pagerank_lists, sample, log, rankings))]
-    user_degrees = repeat_rows(np.diff(sample.histories.offsets).astype(np.uint32), histories.offsets)
-    decay = compute_decay(histories.timestamps, newest_time, ranking)
-    source_factors, target_factors = compute_item_join_factors(
-        histories, user_degrees, statistics.degrees[histories.items], decay, log, ranking
+    references, factors = join.references, raise_degrees(join.user_degrees, ranking.user_exponent)
+    references = references._replace(
+        weights=factors * references.weights, repeat_weights=factors * references.repeat_weights
     )
-    weights = source_factors[join.reference_entries]
-    references = join.references._replace(weights=weights, repeat_weights=weights * join.references.repeat_weights)
-    factors = compute_target_factors(statistics, log.pair_count, ranking)
-    targets = NeighborLists(join.segment_offsets, histories.items, target_factors * factors[histories.items])
-    segments = create_operand(pack_operand(targets, join.time_steps), len(factors))
+    segments = create_operand(_sample_users(sample, statistics, log, ranking).segments, len(statistics.degrees))
     compute_lists = partial(
         _compute_first_hops, references, segments, statistics.degrees, rankings, get_budgets(sample)[1]
     )
-    boundaries = split_evenly(len(factors), _BLOCK_COUNT).tolist()
+    boundaries = split_evenly(len(statistics.degrees), _BLOCK_COUNT).tolist()
     return [ListBlock(start, partial(compute_lists, start, end)) for start, end in pairwise(boundaries)]
