@@ -16,7 +16,7 @@ from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.events.timestamps import get_time_ms
 from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY
 
-ROLES = ("storage", "etcd", "server", "request")
+ROLES = ("storage", "etcd", "server", "ingest", "request")
 
 
 def send_events(cluster, population, rate, seconds, batch_size):

@@ -62,8 +62,9 @@ ALLOWED_SIBLINGS = {
         "reads": {"http", "runtime", "shards", "versions"},
         "app": {"http", "reads", "runtime", "shards"},
         "batching": {"http", "reads", "runtime", "shards.call", "versions"},
-        "routing": {"app", "batching", "http", "processes.main_requests", "reads", "runtime"},
-        "processes": {"app", "batching", "http", "reads", "routing", "runtime", "shards", "versions"},
+        "ingest": {"app", "http", "runtime"},
+        "routing": {"app", "batching", "http", "ingest.channel", "processes.main_requests", "reads", "runtime"},
+        "processes": {"app", "batching", "http", "ingest", "reads", "routing", "runtime", "shards", "versions"},
     },
 }
 

@@ -25,12 +25,13 @@ def list_processes(node):
 
 
 def measure_cpu_seconds(cluster):
-    """Return the user and system time so far by role, with etcd and the request processes apart from their nodes."""
+    """Return the CPU time so far by role, with etcd, request and ingest processes apart from their nodes."""
     seconds = Counter()
     for node in cluster.get_nodes():
         for index, process in enumerate(list_processes(node)):
             role = "request" if index and node["role"] == "server" else node["role"]
             with contextlib.suppress(psutil.NoSuchProcess):
+                role = "ingest" if "ingest_process" in " ".join(process.cmdline()) else role
                 seconds["etcd" if process.name().startswith("etcd") else role] += sum(process.cpu_times()[:4])
     return seconds
 

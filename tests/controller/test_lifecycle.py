@@ -20,6 +20,7 @@ from coengage.cli.local_cluster.process import NodeProcess
 from coengage.cli.node_files import override_config, write_config
 from coengage.config import load_config
 from coengage.core.errors import CoengageError
+from tests.support.child_processes import find_child
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import (
     GROUP_COUNT,
@@ -153,7 +154,7 @@ def test_rollback_resumes_the_previous_live_state(cluster, client):
     send_event("early", 1)
     send_event("deleted", 2)
     client.build()
-    (request_process,) = server.children()
+    request_process = find_child(server, "request_process")
     wait_until(lambda: sum("coengage-live" in file.path for file in request_process.memory_maps()) == 1, "the unload")
     live_files, hidden_item = list_live_files(), get_items("early")[0]
     for group in range(GROUP_COUNT):

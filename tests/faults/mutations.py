@@ -57,8 +57,8 @@ MUTATIONS = {
     "lost_event": Mutation(
         "saved_events",
         "log/write/commit_queue.py",
-        "Batch(rows,",
-        "Batch(rows[len(rows) == 14 and origin.received_at % 1 < 0.02 :],",
+        "Batch(table, row_range,",
+        "Batch(table, row_range[len(row_range) == 14 and origin.received_at % 1 < 0.02 :],",
     ),
     "short_window": Mutation(
         "saved_events",
@@ -214,8 +214,8 @@ MUTATIONS = {
     "ignored_write_id": Mutation(
         "write_ids",
         "log/write/writer.py",
-        "elif origin and origin.write_id:",
-        "elif False:",
+        "self._write_id_queue if origin.write_id else",
+        "self._write_id_queue if False else",
         node_groups=WORKER,
         create_workload=WriteIdWorkload,
     ),

@@ -5,10 +5,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from coengage.events.validation import normalize_events
-from coengage.log.format.records import RecordType
+from coengage.log.format.records import RecordType, add_slots
 from coengage.log.format.segment import Segment, decode_blocks, describe_blocks, encode_merged_segment
 from coengage.log.write.committer import encode_segment
-from coengage.log.write.writer import combine_batches
 
 IDS = st.text(min_size=1, max_size=64) | st.just("x" * 256)
 EVENTS = st.fixed_dictionaries(
@@ -31,7 +30,10 @@ def read_rows(files, slots):
 @pytest.mark.parametrize("block_width", [1, 4, 16, 256])
 @given(events=st.lists(EVENTS, min_size=1), first_slot=st.integers(0, 130))
 def test_packed_blocks_return_the_rows_of_a_slot_range(block_width, events, first_slot):
-    rows, slots = combine_batches([normalize_events(pa.Table.from_pylist(events), None, 0)]), range(first_slot, 250)
+    rows, slots = (
+        add_slots(normalize_events(pa.Table.from_pylist(events), None, 0).combine_chunks()),
+        range(first_slot, 250),
+    )
     segment, content, _ = encode_segment(rows, configured_types=["b"], block_width=block_width)
     expected = sorted(rows.to_pylist(), key=lambda row: row["slot"] // block_width)
     assert read_rows([(segment, content)], slots) == [row for row in expected if row["slot"] in slots]
@@ -42,7 +44,7 @@ def test_version_1_is_read_together_with_the_current_version():
     content = pa.record_batch(columns, list("abcde")).serialize().to_pybytes()
     descriptor = msgspec.msgpack.encode([1, *describe_blocks("log/a", [content])[1:], ["a", "b"], False, True, 1, 9, 0])
     row = {"user_id": "u", "item_id": "é", "event_type": "b", "timestamp": 7, "slot": 3}
-    rows = combine_batches([normalize_events(pa.Table.from_pylist([row]), None, 0)])
+    rows = add_slots(normalize_events(pa.Table.from_pylist([row]), None, 0).combine_chunks())
     files = [(msgspec.msgpack.decode(descriptor, type=Segment), content), encode_segment(rows)[:2]]
     assert read_rows(files, range(256)) == [row, *rows.to_pylist()]
 
@@ -54,7 +56,7 @@ def test_packed_and_merged_blocks_keep_values(block_width, batches):
     for number, values in enumerate(batches):
         user_ids = [f"{number}-{row}" for row in range(len(values))]
         events = normalize_events(pa.table({"user_id": user_ids, "item_id": user_ids, "value": values}), None, 0)
-        packed_files.append(encode_segment(combine_batches([events]), block_width=block_width)[:2])
+        packed_files.append(encode_segment(add_slots(events.combine_chunks()), block_width=block_width)[:2])
         expected |= dict(zip(user_ids, values, strict=True))
     merged = [
         encode_merged_segment("merged/a", RecordType.EVENT, decode_files([file], range(256))) for file in packed_files
@@ -64,7 +66,7 @@ def test_packed_and_merged_blocks_keep_values(block_width, batches):
 
 
 def test_blocks_without_values_have_no_extra_bytes():
-    rows = combine_batches([normalize_events(pa.table({"user_id": ["u"], "item_id": ["i"]}), None, 0)])
+    rows = add_slots(normalize_events(pa.table({"user_id": ["u"], "item_id": ["i"]}), None, 0).combine_chunks())
     logged_rows, nulls = decode_files([encode_segment(rows)[:2]], range(256)), pa.nulls(1, pa.float64())
     assert encode_segment(rows.append_column("value", nulls)).content == encode_segment(rows).content
     first, second = (

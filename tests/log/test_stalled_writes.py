@@ -10,6 +10,7 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.events.schema import UNKNOWN_TIMESTAMP
 from coengage.events.timestamps import get_time_ms
+from coengage.log.format.records import add_slots
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.metadata.epoch import Epoch, start_epoch
 from coengage.log.relay.channel import AppendRequest
@@ -18,7 +19,7 @@ from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.committer import encode_segment
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
-from coengage.log.write.writer import LogWriter, combine_batches
+from coengage.log.write.writer import LogWriter
 from coengage.roles.server.app.event_routes import EventsQuery, send_events
 from tests.support.clocks import shift_clock
 from tests.support.event_log import ALL_SLOTS, FUTURE_MS
@@ -126,7 +127,7 @@ async def test_records_of_other_ids_refuse_no_write(log):
 
 
 async def test_relayed_request_from_before_a_deletion_does_not_restore_the_user(log):
-    rows = combine_batches([log.generate_events(1, "user", timestamp=get_time_ms())])
+    rows = add_slots(log.generate_events(1, "user", timestamp=get_time_ms()).combine_chunks())
     segment, block, _ = encode_segment(rows, is_live=True, block_width=len(ALL_SLOTS))
     request = AppendRequest(await start_epoch(log.etcd), segment, memoryview(block))
     await log.delete_user("user")

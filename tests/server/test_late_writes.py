@@ -5,10 +5,12 @@ import signal
 import time
 from urllib.parse import urlsplit
 
+import psutil
 import pytest
 
 from coengage import Client, UnavailableError
 from coengage.log.write.writer import MAX_BATCH_AGE
+from tests.support.child_processes import find_child
 from tests.support.cluster import LocalCluster
 from tests.support.http_socket import HttpSocket, encode_request
 
@@ -23,6 +25,10 @@ def cluster(tmp_path_factory):
 
 def connect_to_server(cluster):
     return HttpSocket(urlsplit(cluster.endpoints[0]).port)
+
+
+def find_ingest_process(cluster):
+    return find_child(psutil.Process(cluster.get_node("server-0")["pid"]), "ingest_process")
 
 
 def read_newest_offset(cluster):
@@ -42,8 +48,8 @@ def test_write_whose_client_disconnected_during_a_pause_is_dropped(cluster):
     assert read_newest_offset(cluster) == offset
 
 
-def test_write_that_waited_for_a_paused_main_process_is_refused(cluster):
-    offset, process_id = read_newest_offset(cluster), cluster.get_node("server-0")["pid"]
+def test_write_that_waited_for_a_paused_ingest_process_is_refused(cluster):
+    offset, process_id = read_newest_offset(cluster), find_ingest_process(cluster).pid
     with connect_to_server(cluster) as connection:
         os.kill(process_id, signal.SIGSTOP)
         connection.send_bytes(EVENT_REQUEST)

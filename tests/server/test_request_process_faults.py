@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from coengage.config.serving import ServingConfig
-from coengage.roles.server.processes import process_pool
+from coengage.roles.server.processes import supervisor
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 from coengage.roles.server.versions.routes import ShardRoute
 from tests.support.request_processes import start_server
@@ -71,7 +71,7 @@ def test_hung_process_gets_no_connections_and_is_replaced(servers, monkeypatch):
     try:
         wait_until(lambda: not server.accepting_flags[0], "the end of the assignments", 15)
         assert [server.send_request(ITEM_TARGETS[0]).status for _ in range(4)] == [200] * 4
-        monkeypatch.setattr(process_pool, "_MAX_SILENT_INTERVALS", 5)
+        monkeypatch.setattr(supervisor, "_MAX_SILENT_INTERVALS", 5)
     finally:
         process.resume()
     wait_until(lambda: server.accepting_flags[0], "assignments to the resumed process")

@@ -43,7 +43,7 @@ class LocalServer:
         self.batcher = Batcher(self.clients, self.direct, responder, BatchInterval(0.01))
         reads = ReadRunner(retriever, self.clients.read_memory)
         self.router = Router(
-            RouteTable(ROUTES), AccessPolicy({}), retriever, self.batcher, reads, forwarder, None, self.metrics
+            RouteTable(ROUTES), AccessPolicy({}), retriever, self.batcher, reads, forwarder, None, None, self.metrics
         )
 
     async def _confirm_version(self):

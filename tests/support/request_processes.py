@@ -3,17 +3,21 @@
 import asyncio
 import contextlib
 import math
+import socket
 import threading
 import time
 from dataclasses import replace
 
 from coengage.config import parse_config
 from coengage.core.clock import read_clock
+from coengage.core.errors import CoengageError
+from coengage.core.tasks import start_task
 from coengage.events.schema import MAX_BODY_BYTES
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.responses import Content
+from coengage.roles.server.http.responses import Content, encode_error_response
 from coengage.roles.server.http.route import RouteTable
+from coengage.roles.server.ingest.channel import accept_connections
 from coengage.roles.server.node import create_process_settings
 from coengage.roles.server.processes.main_requests import MainProcessService
 from coengage.roles.server.processes.process_pool import ProcessPool
@@ -38,6 +42,14 @@ async def _echo_request(_, request: HttpRequest, query: dict):
 ECHO_ROUTES = RouteTable(replace(route, handler=_echo_request, status=200) for route in ROUTES)
 
 
+async def _echo_write(connection, write):
+    try:
+        chunks = await ECHO_ROUTES.get_route(request := write.create_request()).run_handler(None, request)
+    except CoengageError as error:
+        chunks = [encode_error_response(error)]
+    connection.send_response(write, b"".join(chunks))
+
+
 class ControlledServer:
     def __init__(self, config, loop):
         self.config, self.port = config, config.node.http_port
@@ -48,13 +60,17 @@ class ControlledServer:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     async def start(self):
-        settings = create_process_settings(self.config, self._stack)
+        connectors = [self._stack.enter_context(end) for end in socket.socketpair(type=socket.SOCK_DGRAM)]
+        accept_connections(connectors[1], lambda *arguments: start_task(_echo_write(*arguments)))
+        self._stack.callback(self._loop.remove_reader, connectors[1])
+        settings = create_process_settings(self.config, connectors[0], self._stack)
         self.metrics = SharedMetrics(settings.node_state.metrics_path, 0)
         self._state = SharedServingState(settings.node_state.serving_state_path, create=True)
         self._freshness = self._stack.enter_context(contextlib.closing(SharedFile("freshness", FRESHNESS_BYTES)))
         self.accepting_flags = map_shared_file(settings.http_listener.rotation_path).cast("q")[:-1]
         self._pool = ProcessPool(settings)
-        self._task = asyncio.create_task(self._pool.run(self._create_handlers))
+        (has_ingest_started := asyncio.Event()).set()
+        self._task = asyncio.create_task(self._pool.run(self._create_handlers, has_ingest_started))
 
     def _create_handlers(self):
         return {"confirm": self._confirm_version, **MainProcessService(ECHO_ROUTES, None).handlers}

@@ -29,6 +29,7 @@ from coengage.events.validation import MISSING_VALUE, decode_column, normalize_e
 
 JSON_MEDIA_TYPE = "application/json"
 NDJSON_MEDIA_TYPE = "application/x-ndjson"
+NDJSON_MEDIA_TYPES = NDJSON_MEDIA_TYPE, "application/ndjson", "application/jsonl"
 ARROW_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
 MAX_EVENT_BYTES = 1 << 20  # Bounds the memory for the keys of an event that is searched for aliases.
 
@@ -60,12 +61,15 @@ _SPARSE_ALIAS_PATTERN = re.compile(
 _MISSING_FIELD_PATTERN = re.compile(r"missing required field `(\w+)`")
 
 
+def get_media_type(content_type: str) -> str:
+    return content_type.partition(";")[0].strip().lower() or JSON_MEDIA_TYPE
+
+
 def choose_json_decoder(content_type: str) -> Callable[[bytes, Any], list[Any]] | None:
     """Return the function that decodes a body to rows of a given type, or None for an Arrow stream."""
-    media_type = content_type.partition(";")[0].strip().lower()
-    if media_type in (JSON_MEDIA_TYPE, ""):
+    if (media_type := get_media_type(content_type)) == JSON_MEDIA_TYPE:
         return _decode_array
-    if media_type in (NDJSON_MEDIA_TYPE, "application/ndjson", "application/jsonl"):
+    if media_type in NDJSON_MEDIA_TYPES:
         return _decode_lines
     if media_type == ARROW_MEDIA_TYPE:
         return None

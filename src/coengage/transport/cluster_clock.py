@@ -135,7 +135,10 @@ class ClusterClock:
 
     def convert_time(self, clock_time: float) -> ClusterTime:
         """Return the time at a `read_clock` value. A read of the time must precede this."""
-        return ClusterTime(*(int(1000 * (clock_time + offset)) for offset in self._offsets))
+        earliest, latest, expiry = self._offsets
+        return ClusterTime(
+            int(1000 * (clock_time + earliest)), int(1000 * (clock_time + latest)), int(1000 * (clock_time + expiry))
+        )
 
     def extrapolate_agreed_time(self) -> float:
         """Return the Unix time by the last agreement, however old that is, or 0 if there was none."""

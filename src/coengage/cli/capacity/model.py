@@ -105,7 +105,7 @@ class Scenario:
 
     @cached_property
     def memory(self) -> MemoryDivision:
-        return divide_memory(int(self.machine.memory_bytes), int(_PROCESS_BYTES * (1 + self.layout.process_count)))
+        return divide_memory(int(self.machine.memory_bytes), int(_PROCESS_BYTES * (2 + self.layout.process_count)))
 
     @property
     def resident_version_count(self) -> int:

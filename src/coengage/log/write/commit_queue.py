@@ -11,20 +11,28 @@ import structlog
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.events.schema import concatenate_events
 from coengage.log.write.origin import WriteOrigin
 
 MAX_QUEUED_BYTES = 64 << 20
+_SMALL_BATCH_BYTES, _SMALL_BATCH_HEADROOM = 16 << 10, 1.25  # Larger batches are refused first.
 _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
 
 logger = structlog.get_logger(__name__)
 
 
 class Batch(NamedTuple):
-    """The rows of one request."""
+    """The rows of one request. Small requests share a table, because each call of Arrow costs more than their rows."""
 
-    rows: pa.Table
+    table: pa.Table
+    row_range: range
+    byte_count: int
     origin: WriteOrigin
     offset: asyncio.Future[int]
+
+    @property
+    def rows(self) -> pa.Table:
+        return self.table.slice(self.row_range.start, len(self.row_range))
 
     def set_outcome(self, outcome: int | Exception) -> None:
         if self.offset.done():
@@ -33,6 +41,14 @@ class Batch(NamedTuple):
             self.offset.set_result(outcome)
         else:
             self.offset.set_exception(outcome)
+
+
+def concatenate_batches(batches: Sequence[Batch]) -> pa.Table:
+    runs: list[tuple[pa.Table, int, int]] = []
+    for table, row_range, *_ in batches:
+        is_adjacent = runs and runs[-1][0] is table and runs[-1][2] == row_range.start
+        runs.append((table, runs.pop()[1] if is_adjacent else row_range.start, row_range.stop))
+    return concatenate_events(table.slice(start, end - start) for table, start, end in runs)
 
 
 @dataclass
@@ -56,12 +72,12 @@ class CommitQueue(ABC):
         self._max_batch_age = max_batch_age
         self._group = Group()
 
-    def append(self, rows: pa.Table, origin: WriteOrigin) -> asyncio.Future[int]:
+    def append(self, table: pa.Table, row_range: range, byte_count: int, origin: WriteOrigin) -> asyncio.Future[int]:
         group = self._group
-        if group.byte_count >= MAX_QUEUED_BYTES:
+        if group.byte_count >= MAX_QUEUED_BYTES * (_SMALL_BATCH_HEADROOM if byte_count <= _SMALL_BATCH_BYTES else 1):
             raise UnavailableError(f"ingest is overloaded: {group.byte_count} bytes are waiting for a commit")
-        group.batches.append(Batch(rows, origin, asyncio.get_running_loop().create_future()))
-        group.byte_count += rows.get_total_buffer_size()
+        group.batches.append(Batch(table, row_range, byte_count, origin, asyncio.Future()))
+        group.byte_count += byte_count
         group.last_arrival_time = read_clock()
         group.is_nonempty.set()
         if group.byte_count >= _FULL_GROUP_BYTES:

@@ -40,9 +40,9 @@ class DeletionQueue(RecordQueue):
         self._scan, self._lock = scan, DeletionLock(markers.etcd)
         self._pending_lock = PendingDeletionLock(markers)
 
-    def append(self, rows: pa.Table, origin: WriteOrigin) -> asyncio.Future[int]:
-        offset = super().append(rows, origin)
-        self._pending_lock.add_batch(Batch(rows, origin, offset))
+    def append(self, table: pa.Table, row_range: range, byte_count: int, origin: WriteOrigin) -> asyncio.Future[int]:
+        offset = super().append(table, row_range, byte_count, origin)
+        self._pending_lock.add_batch(self._group.batches[-1])
         return offset
 
     async def run(self) -> NoReturn:
@@ -120,7 +120,8 @@ def _create_records(batches: Sequence[Batch], times: Sequence[int], events: pa.T
     def convert_batch(batch: Batch, time_ms: int) -> Batch:
         deletions = create_deletions(batch.rows["user_id"], hash_key)
         deletions = add_future_events(deletions, _select_users(events, batch), hash_key)
-        return batch._replace(rows=deletions.append_column("acknowledged_at", pa.repeat(time_ms, len(deletions))))
+        deletions = deletions.append_column("acknowledged_at", pa.repeat(time_ms, len(deletions)))
+        return batch._replace(table=deletions, row_range=range(len(deletions)))
 
     return list(map(convert_batch, batches, times))
 

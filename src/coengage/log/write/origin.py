@@ -8,7 +8,7 @@ from coengage.core.clock import read_clock
 CONCURRENCY_SECONDS = 0.3
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class WriteOrigin:
     received_at: float = field(default_factory=read_clock)  # When the request reached this host.
     write_id: str = ""  # All copies of a request have the same. See write_ids.py.

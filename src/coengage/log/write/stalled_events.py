@@ -18,7 +18,7 @@ from coengage.log.format.records import RecordType
 from coengage.log.format.tombstones import create_deletions
 from coengage.log.metadata.hash_key import get_hash_key
 from coengage.log.write.commit_checks import CommitCheck
-from coengage.log.write.commit_queue import Batch
+from coengage.log.write.commit_queue import Batch, concatenate_batches
 from coengage.log.write.conflict_check import MarkerStore, has_common_key, hash_keys
 from coengage.log.write.origin import CONCURRENCY_SECONDS, SettledWritesError
 from coengage.transport.cluster_clock import ClusterClock
@@ -26,16 +26,16 @@ from coengage.transport.cluster_clock import ClusterClock
 REFUSAL_MESSAGE = "a user with a future timestamp was deleted while the request waited: send it again"
 
 
-def find_conflict_start(batches: Sequence[Batch], clock: ClusterClock) -> int:
-    """Return the cluster time from which a deletion conflicts with one of `batches`, or 0 if none can."""
-    timestamps = pa.chunked_array([chunk for batch in batches for chunk in batch.rows["timestamp"].chunks]).to_numpy()
-    first_rows = compute_offsets(np.array([len(batch.rows) for batch in batches]))[:-1]
+def find_conflict_starts(batches: Sequence[Batch], clock: ClusterClock) -> list[int]:
+    """Return the cluster time from which a deletion conflicts with each of `batches`, or 0 if none can."""
+    timestamps = concatenate_batches(batches)["timestamp"].to_numpy()
+    first_rows = compute_offsets(np.array([len(batch.row_range) for batch in batches]))[:-1]
     arrival_times = np.array([1000 * batch.origin.received_at for batch in batches]).astype(np.int64)
     # A default timestamp is no future one, even if a synchronization has since lowered the clock's upper bound.
     default_timestamps = [batch.origin.arrival_ms for batch in batches]
     start_times = np.maximum(arrival_times + clock.convert_time(0).latest_ms + 1, default_timestamps)
     start_times = np.minimum(start_times, arrival_times + clock.convert_time(CONCURRENCY_SECONDS).earliest_ms)
-    return min(start_times[np.maximum.reduceat(timestamps, first_rows) > start_times].tolist(), default=0)
+    return np.where(np.maximum.reduceat(timestamps, first_rows) > start_times, start_times, 0).tolist()
 
 
 class StalledEventCheck(CommitCheck):
@@ -46,7 +46,7 @@ class StalledEventCheck(CommitCheck):
         get_events: Callable[[int], pa.Table],
         checked_revisions: Sequence[int] = (),
     ) -> None:
-        """`markers` are those of deletions. Each write has a result of `find_conflict_start`, and events by index."""
+        """`markers` are those of deletions. Each write has a result of `find_conflict_starts`, and events by index."""
         self._markers, self._get_events = markers, get_events
         self._checked_revisions = checked_revisions or [0] * len(start_times)
         self._start_times = {index: start_ms for index, start_ms in enumerate(start_times) if start_ms}

@@ -12,7 +12,6 @@ from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import EtcdClient, Put
-from coengage.events.schema import concatenate_events
 from coengage.log.format.records import RecordType, add_slots
 from coengage.log.metadata.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.read.cut import read_newest_offset
@@ -22,7 +21,7 @@ from coengage.log.relay.channel import APPEND_PATH, AppendRequest, AppendRespons
 from coengage.log.write.backpressure import Backpressure
 from coengage.log.write.commands import save_command
 from coengage.log.write.commit_checks import CommitCheck
-from coengage.log.write.commit_queue import Batch, CommitQueue, Group
+from coengage.log.write.commit_queue import Batch, CommitQueue, Group, concatenate_batches
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import COMMAND_MARKERS_PREFIX, MARKER_PREFIXES, MarkerStore
 from coengage.log.write.deletion_locks import UnlockedUsersCheck, find_locked_tables, read_exclusive_locks
@@ -31,7 +30,7 @@ from coengage.log.write.deletion_times import wait_for_deletion_times
 from coengage.log.write.direct_queues import AttributeQueue, DirectQueue, HideQueue, RetractionQueue
 from coengage.log.write.origin import SettledWritesError, WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
-from coengage.log.write.stalled_events import StalledEventCheck, find_conflict_start
+from coengage.log.write.stalled_events import StalledEventCheck, find_conflict_starts
 from coengage.log.write.user_scan import UserScan
 from coengage.log.write.write_ids import cancel_write_ids
 from coengage.transport.cluster_clock import ClusterClock
@@ -91,14 +90,23 @@ class LogWriter:
         self, events: pa.Table, *, backfill: bool = False, origin: WriteOrigin | None = None
     ) -> int:
         """Save `events` (EVENT_SCHEMA) and return their offset. After UnavailableError, they may be saved or not."""
-        queue: CommitQueue = self._live_queue
+        origin = origin or WriteOrigin()
         if backfill:
             await self._backpressure.wait_for_compaction()
-            queue = self._backfill_queue
-        elif origin and origin.write_id:  # A relay commits whole groups, so it can't leave out one batch's copy.
-            queue = self._write_id_queue
+        return await self._append_rows(self._choose_event_queue(origin, backfill), events, origin)
+
+    def submit_events(
+        self, events: pa.Table, row_range: range, byte_count: int, origin: WriteOrigin
+    ) -> asyncio.Future[int]:
+        """Like `append_events` for some live events of a shared table, without the cost of a task."""
+        return self._choose_event_queue(origin, backfill=False).append(events, row_range, byte_count, origin)
+
+    def _choose_event_queue(self, origin: WriteOrigin, backfill: bool) -> CommitQueue:
         self._backpressure.check_segment_count()
-        return await self._append_rows(queue, events, origin)
+        if backfill:
+            return self._backfill_queue
+        # A relay commits whole groups, so it can't leave out one batch's copy.
+        return self._write_id_queue if origin.write_id else self._live_queue
 
     async def append_attributes(self, rows: pa.Table, *, origin: WriteOrigin | None = None) -> int:
         """Save `rows` (ATTRIBUTE_SCHEMA) and return their offset."""
@@ -137,12 +145,7 @@ class LogWriter:
     async def _append_rows(self, queue: CommitQueue, rows: pa.Table, origin: WriteOrigin | None) -> int:
         if rows.num_rows == 0:
             return await read_newest_offset(self._etcd)
-        return await queue.append(rows, origin or WriteOrigin())
-
-
-def combine_batches(tables: Sequence[pa.Table]) -> pa.Table:
-    """Return one chunk with a `slot` column."""
-    return add_slots(concatenate_events(tables).combine_chunks())
+        return await queue.append(rows, range(len(rows)), rows.get_total_buffer_size(), origin or WriteOrigin())
 
 
 class _DirectEventQueue(DirectQueue):
@@ -156,14 +159,14 @@ class _DirectEventQueue(DirectQueue):
         return await _encode_events(self._config, batches, is_live=self._is_live)
 
     async def _commit_batches(self, batches: Sequence[Batch], checks: Sequence[CommitCheck]) -> int:
-        tables = [batch.rows for batch in batches]
-        with self._lock_check.start_commit(sum(map(len, tables)), lambda: concatenate_events(tables)):
+        row_count = sum(len(batch.row_range) for batch in batches)
+        with self._lock_check.start_commit(row_count, lambda: concatenate_batches(batches)):
             stall_check = _create_stall_check(self._markers, batches)
             return await super()._commit_batches(batches, [*checks, self._lock_check, stall_check])
 
 
 def _create_stall_check(deletion_markers: MarkerStore, batches: Sequence[Batch]) -> StalledEventCheck:
-    start_times = [find_conflict_start([batch], deletion_markers.clock) for batch in batches]
+    start_times = find_conflict_starts(batches, deletion_markers.clock)
     return StalledEventCheck(deletion_markers, start_times, lambda index: batches[index].rows)
 
 
@@ -221,7 +224,7 @@ class _LiveQueue(CommitQueue):
                 batch.set_outcome(UnavailableError("a user of the batch is being deleted: send it again"))
                 continue
             next_group.batches.append(batch)
-            next_group.byte_count += batch.rows.get_total_buffer_size()
+            next_group.byte_count += batch.byte_count
             next_group.has_deferred_batches, next_group.last_arrival_time = True, read_clock()
         if next_group.has_deferred_batches:
             asyncio.get_running_loop().call_later(_LOCK_POLL_INTERVAL, next_group.is_nonempty.set)
@@ -235,7 +238,7 @@ class _LiveQueue(CommitQueue):
         self._epoch_usable_until = 0.0  # After a failure, this group's commit must not acknowledge the next group.
         await self._clock.read_time()
         timing = self._waited_seconds, read_clock() - group.last_arrival_time
-        start_ms = find_conflict_start(batches, self._clock)
+        start_ms = min(filter(None, find_conflict_starts(batches, self._clock)), default=0)
         request = AppendRequest(
             self._epoch, write.segment, memoryview(write.content), *timing, start_ms, checked_revision
         )
@@ -255,8 +258,8 @@ async def _encode_events(
     config: Config, batches: Sequence[Batch], block_width: int | None = None, *, is_live: bool = False
 ) -> SegmentWrite:
     def encode_group() -> SegmentWrite:
-        rows = combine_batches([batch.rows for batch in batches])
+        rows = add_slots(concatenate_batches(batches).combine_chunks())
         return encode_segment(rows, is_live=is_live, configured_types=config.events.weights, block_width=block_width)
 
-    is_small = sum(batch.rows.get_total_buffer_size() for batch in batches) < _MAX_INLINE_BYTES
+    is_small = sum(batch.byte_count for batch in batches) < _MAX_INLINE_BYTES
     return encode_group() if is_small else await asyncio.to_thread(encode_group)

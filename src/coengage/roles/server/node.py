@@ -2,10 +2,12 @@
 
 import asyncio
 import gc
+import socket
 import sys
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
 
+import pyarrow as pa
 import structlog
 
 from coengage.config import Config
@@ -19,7 +21,6 @@ from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
 from coengage.retrieval.warmup import compile_event_loop_kernels
 from coengage.roles.server.app.context import ServerContext
-from coengage.roles.server.app.event_routes import load_event_decoder
 from coengage.roles.server.app.page_routes import create_traffic_route
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.app.storage_outage import StorageOutageCheck
@@ -31,6 +32,7 @@ from coengage.roles.server.http.listener import open_listener
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.tls import read_public_certificate
 from coengage.roles.server.processes.control_channel import Handlers
+from coengage.roles.server.processes.ingest_supervisor import IngestSupervisor
 from coengage.roles.server.processes.kernel_compiler import replace_unwritable_cache
 from coengage.roles.server.processes.main_requests import MainProcessService
 from coengage.roles.server.processes.process_pool import ProcessPool
@@ -59,8 +61,8 @@ _logger = structlog.get_logger(__name__)
 
 
 def declare_memory(config: Config, request_process_count: int) -> MemoryDivision:
-    """Measure this process, whose imports are those of a request process too."""
-    process_bytes = (1 + request_process_count) * (read_private_memory() + _LATER_PROCESS_BYTES)
+    """Measure this process, whose imports are those of the ingest process and of a request process too."""
+    process_bytes = (2 + request_process_count) * (read_private_memory() + _LATER_PROCESS_BYTES)
     limit = config.serving.compute_memory_limit(read_memory_limit())
     memory = divide_memory(limit, process_bytes, config.serving.live_memory)
     _logger.info(
@@ -72,12 +74,12 @@ def declare_memory(config: Config, request_process_count: int) -> MemoryDivision
     return memory
 
 
-def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSettings:
+def create_process_settings(config: Config, ingest_connector: socket.socket, stack: AsyncExitStack) -> ProcessSettings:
     # The other cores run the main process and the kernel's network stack.
     node, process_count = config.node, config.serving.processes or max(read_core_count() // 2, 1)
     certificate = read_public_certificate(config.security)
     state_file = stack.enter_context(closing(SharedFile("serving-state")))
-    metrics_file = stack.enter_context(closing(SharedFile("metrics", METRICS_ROW_BYTES * (process_count + 1))))
+    metrics_file = stack.enter_context(closing(SharedFile("metrics", METRICS_ROW_BYTES * (process_count + 2))))
     arrivals_file = stack.enter_context(closing(SharedFile("arrivals", ARRIVAL_SUMS_BYTES * process_count)))
     bind_address = resolve_bind_address(config)
     return ProcessSettings(
@@ -89,12 +91,15 @@ def create_process_settings(config: Config, stack: AsyncExitStack) -> ProcessSet
         open_listener(bind_address, node.port + FAILOVER_PORT_OFFSET, process_count, stack),
         arrivals_file.path,
         certificate,
+        ingest_connector.fileno(),
     )
 
 
 async def _run_server(config: Config, config_path: Path, stop_requested: asyncio.Event) -> None:
     async with AsyncExitStack() as stack:
-        settings = create_process_settings(config, stack)
+        request_connector, ingest_connector = map(stack.enter_context, socket.socketpair(type=socket.SOCK_DGRAM))
+        settings = create_process_settings(config, request_connector, stack)
+        ingest = IngestSupervisor(settings, ingest_connector.fileno())
         memory = declare_memory(config, settings.process_count)
         node_state, directory = settings.node_state, config.node.data_directory / "files"
         serving_state = SharedServingState(node_state.serving_state_path, create=True)
@@ -133,7 +138,8 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
                 **MainProcessService(routes, context, outage_check.find_cause).handlers,
             }
 
-        tasks.create_task(pool.run(create_handlers))
+        tasks.create_task(ingest.run())
+        tasks.create_task(pool.run(create_handlers, ingest.has_started))
         tasks.create_task(monitor_live_state(etcd, host, lambda: serving_state.read().version))
         tasks.create_task(trim_heap_periodically())
         tasks.create_task(degradation.run())
@@ -141,7 +147,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             etcd,
             config,
             "server",
-            pool.get_fault,
+            lambda: pool.get_fault() or ingest.get_fault(),
             get_warning=lambda: reconciler.describe_slow_load() or degradation.get_warning(),
             memory_limit=memory.limit,
             graph_memory=memory.graph_bytes,
@@ -162,7 +168,7 @@ async def run_node(config: Config, config_path: Path) -> None:
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
     replace_unwritable_cache(config.node.data_directory / "kernels")
     compile_event_loop_kernels()
-    load_event_decoder()
+    pa.array([0])  # The first conversion imports pandas if it is installed, which would block the event loop for 1 s.
     gc.freeze()
     lower_background_priority()
     stop_requested = asyncio.Event()

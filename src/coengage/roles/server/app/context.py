@@ -1,4 +1,4 @@
-"""What the handlers of the main process can use."""
+"""What the handlers of the main process and of the ingest process can use."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -24,6 +24,11 @@ class ServingStatus(NamedTuple):
     stale: bool
     pool_lag_seconds: float
     pool_degraded: bool
+
+
+class IngestContext(NamedTuple):
+    config: Config
+    log_writer: LogWriter
 
 
 @dataclass(eq=False)

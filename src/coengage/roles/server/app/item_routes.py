@@ -4,7 +4,6 @@ from typing import Annotated
 
 import pyarrow as pa
 from msgspec import Meta, Struct
-from prometheus_client import Counter
 
 from coengage.core.results import Acknowledgement, HiddenItems, Item
 from coengage.events.item_decoding import MAX_ITEM_BODY_BYTES, decode_items
@@ -12,15 +11,13 @@ from coengage.events.item_validation import create_attribute_rows
 from coengage.events.schema import MAX_ID_BYTES
 from coengage.events.validation import validate_id
 from coengage.log.read.item_reader import read_hidden_items, read_item
-from coengage.roles.server.app.context import ServerContext
-from coengage.roles.server.app.event_routes import decode_request
+from coengage.roles.server.app.body_decoders import decode_request
+from coengage.roles.server.app.context import IngestContext, ServerContext
 from coengage.roles.server.app.log_scans import limit_log_scans
 from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.http.parser import HttpRequest
 
 PAGE_ID_COUNT = 100_000
-
-SAVED_ITEMS = Counter("coengage_saved_items", "Item updates that this server has acknowledged.")
 
 
 class ItemQuery(Struct, forbid_unknown_fields=True):
@@ -36,11 +33,10 @@ def _decode_records(body: bytes, content_type: str) -> tuple[int, pa.Table]:
     return len(items), create_attribute_rows(items)
 
 
-async def upsert_items(context: ServerContext, request: HttpRequest) -> Acknowledgement:
+async def upsert_items(context: IngestContext, request: HttpRequest) -> Acknowledgement:
     """Set items' attributes, within a second and without a build. Attributes that a row lacks keep their values."""
     item_count, rows = await decode_request(request, MAX_ITEM_BODY_BYTES, _decode_records)
     offset = await context.log_writer.append_attributes(rows, origin=get_origin(request))
-    SAVED_ITEMS.inc(item_count)
     return Acknowledgement(item_count, offset)
 
 

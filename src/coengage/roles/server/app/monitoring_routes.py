@@ -129,7 +129,7 @@ async def get_metrics(context: ServerContext) -> Content:
     with contextlib.suppress(UnavailableError):
         await _get_readiness_check(context).check_ready()
         is_ready = True
-    # The default registry holds the ingest metrics, and the CPU and memory of this process.
+    # The default registry holds the CPU and memory of this process.
     body = generate_latest(ServerCollector(context, status, is_ready)) + generate_latest()
     return Content([body], "text/plain; version=0.0.4; charset=utf-8")
 

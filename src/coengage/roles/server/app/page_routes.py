@@ -19,9 +19,8 @@ from coengage.log.metadata.catalog import read_catalog
 from coengage.log.metadata.hash_key import get_hash_key
 from coengage.log.read.reader import SegmentReader
 from coengage.roles.server.app.context import ServerContext
-from coengage.roles.server.app.event_routes import SAVED_EVENTS
 from coengage.roles.server.app.log_scans import limit_log_scans
-from coengage.roles.server.runtime.metrics import LATENCY_BOUNDS
+from coengage.roles.server.runtime.metrics import LATENCY_BOUNDS, Counter
 
 _PEER_TIMEOUT = 1.0
 _MAX_EXAMPLE_BLOCKS = 64
@@ -51,13 +50,12 @@ class ExampleUser(Struct):
 
 def _measure_traffic(context: ServerContext) -> ServerTraffic:
     metrics, serving = context.metrics.read_totals(), context.get_serving_status()
-    (saved_events,) = SAVED_EVENTS.collect()
     return ServerTraffic(
         name=context.config.node.name,
         clock_time=read_clock(),
         request_count=sum(metrics.responses.values()),
         error_count=sum(count for status, count in metrics.responses.items() if status >= 500),
-        event_count=int(saved_events.samples[0].value),
+        event_count=metrics.counters[Counter.SAVED_EVENTS],
         latency_counts=metrics.latency_counts,
         pool_lag_seconds=serving.pool_lag_seconds if serving else None,
     )

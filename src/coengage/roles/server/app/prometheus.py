@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import os
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import get_args
 
 import psutil
@@ -19,11 +19,16 @@ from coengage.retrieval.scenario_counts import FIRST_SOURCE_COLUMN, ITEM_COLUMN,
 from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.app.health import HealthState
 from coengage.roles.server.app.status import Status
-from coengage.roles.server.runtime.metrics import LATENCY_BOUNDS
+from coengage.roles.server.runtime.metrics import INGEST_BOUNDS, LATENCY_BOUNDS
 
 
 def create_gauge(name: str, description: str, value: float) -> Metric:
     return GaugeMetricFamily(f"coengage_{name}", description, value)
+
+
+def _create_histogram(name: str, description: str, bounds: Sequence[float], counts: list[int], total: float) -> Metric:
+    buckets = list(zip([*map(str, bounds), "+Inf"], itertools.accumulate(counts), strict=True))
+    return HistogramMetricFamily(f"coengage_{name}_duration_seconds", description, buckets, total)
 
 
 class ServerCollector(Collector):
@@ -57,11 +62,12 @@ class ServerCollector(Collector):
         for route_index, status, count in self._context.metrics.read_route_responses():
             responses.add_metric([names.get(route_index, "unknown"), str(status)], count)
         yield responses
-        bounds = [*map(str, LATENCY_BOUNDS), "+Inf"]
-        buckets = list(zip(bounds, itertools.accumulate(metrics.latency_counts), strict=True))
-        yield HistogramMetricFamily(
-            "coengage_request_duration_seconds", "Latency of the retrieval routes.", buckets, metrics.latency_sum
+        latencies, durations = (
+            (metrics.latency_counts, metrics.latency_sum),
+            self._context.metrics.read_ingest_durations(),
         )
+        yield _create_histogram("request", "Latency of the retrieval routes.", LATENCY_BOUNDS, *latencies)
+        yield _create_histogram("ingest", "Time to save a batch of events.", INGEST_BOUNDS, *durations)
         for counter, count in metrics.counters.items():
             yield CounterMetricFamily(f"coengage_{counter.name.lower()}", counter.value, count)
 
@@ -86,10 +92,9 @@ class ServerCollector(Collector):
     def _collect_process_metrics(self) -> Iterator[Metric]:
         cpu_seconds = CounterMetricFamily("coengage_process_cpu_seconds", "User and system time.", labels=["process"])
         descriptors = GaugeMetricFamily("coengage_process_open_fds", "Open file descriptors.", labels=["process"])
-        process_ids = {
-            f"request-{index}": value for index, value in enumerate(self._context.metrics.list_process_ids()) if value
-        }
-        for name, process_id in {"main": os.getpid(), **process_ids}.items():
+        *request_ids, ingest_id = self._context.metrics.list_process_ids()
+        process_ids = {f"request-{index}": value for index, value in enumerate(request_ids)} | {"ingest": ingest_id}
+        for name, process_id in filter(lambda item: item[1], {"main": os.getpid(), **process_ids}.items()):
             with contextlib.suppress(psutil.Error):  # The process is restarting.
                 times = (process := psutil.Process(process_id)).cpu_times()
                 cpu_seconds.add_metric([name], times.user + times.system)

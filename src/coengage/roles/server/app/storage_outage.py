@@ -2,9 +2,11 @@
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 
 from coengage.config.cluster import ClusterConfig
 from coengage.core.clock import read_clock
+from coengage.core.errors import CoengageError, OverloadError, UnavailableError
 from coengage.log.metadata.status import read_storage_health
 from coengage.transport.files.client import FileClient
 
@@ -31,3 +33,14 @@ class StorageOutageCheck:
                 self._reason = reasons[0] if reasons and up_count < self._majority else None
                 self._expiry_time = read_clock() + _CACHE_SECONDS
         return self._reason and f"the storage nodes have no quorum: {self._reason}"
+
+
+async def explain_refusal(
+    error: CoengageError, path: str, find_cause: Callable[[], Awaitable[str | None]]
+) -> CoengageError:
+    """Return the refusal of a request to `path`, with the result of `find_cause` if an outage can explain it."""
+    is_explained = path.startswith("/v1/") and isinstance(error, UnavailableError)
+    if not is_explained or isinstance(error, OverloadError) or not (cause := await find_cause()):
+        return error
+    is_recovery = path == "/v1/recover"  # It has its own causes, such as the clocks.
+    return UnavailableError(f"{error}. So far, {cause}" if is_recovery else cause)

@@ -16,7 +16,7 @@ from coengage.roles.server.http.match_kernels import Template
 from coengage.roles.server.http.parser import HttpRequest, RequestParser
 from coengage.roles.server.http.request_queue import ReplyAddress
 from coengage.roles.server.http.responses import HttpError, ResponseEdit, convert_error, encode_error_response
-from coengage.roles.server.http.tcp_state import TcpState, read_tcp_state
+from coengage.roles.server.http.tcp_state import CLOSED_STATE, TcpState, read_tcp_state
 from coengage.roles.server.http.templates import RequestForm, add_form, get_template
 from coengage.roles.server.runtime.metrics import Counter
 
@@ -81,9 +81,8 @@ class HttpConnection(asyncio.Protocol):
         group = self._group
         self._transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
         self._tls_session: int | None = transport.get_extra_info("tls_session")
-        self._descriptor: int = (
-            DESCRIPTOR_LIMIT if self._tls_session == 0 else transport.get_extra_info("socket").fileno()
-        )
+        self._socket_descriptor: int = transport.get_extra_info("socket").fileno()
+        self._descriptor = DESCRIPTOR_LIMIT if self._tls_session == 0 else self._socket_descriptor
         self.opened_at = time.monotonic() - self.measure_input_age()
         group.metrics.increment(Counter.CONNECTIONS)
         if not group.add_connection(self._id, self, self._transport):
@@ -219,13 +218,19 @@ class HttpConnection(asyncio.Protocol):
         self._leave_direct_mode()
         self._template, self._forms = None, ()
 
+    def is_next_response(self, sequence: int) -> bool:
+        """Return whether all requests before the one with number `sequence` are answered."""
+        if self._is_direct:
+            self._leave_direct_mode()
+        return sequence == self._response_count
+
     def has_backlog(self) -> bool:
         """Return whether a response would have to wait in memory for earlier ones."""
         return bool(self._write_resumed or self._early_responses)
 
     def measure_input_age(self) -> float:
         """Return the seconds since Linux last received data on the socket."""
-        return 0.0 if self._transport.is_closing() else self._read_tcp_state().input_age
+        return self.read_tcp_state().input_age
 
     def measure_stall(self) -> float:
         """Return the seconds for which a stall of this process may have delayed the request that was just parsed."""
@@ -233,14 +238,14 @@ class HttpConnection(asyncio.Protocol):
         if not stall_seconds or self._transport.is_closing():
             return stall_seconds
         # A request starts after the connection's handshake or its last response.
-        return min(stall_seconds, self._read_tcp_state().output_age)
+        return min(stall_seconds, self.read_tcp_state().output_age)
 
-    def _read_tcp_state(self) -> TcpState:
-        return read_tcp_state(self._transport.get_extra_info("socket"))
+    def read_tcp_state(self) -> TcpState:
+        return CLOSED_STATE if self._transport.is_closing() else read_tcp_state(self._socket_descriptor)
 
     def has_client_closed(self) -> bool:
         """Ask the kernel, because the event loop reports the end of the input only after the last request."""
-        return self._transport.is_closing() or not self._read_tcp_state().is_established
+        return not self.read_tcp_state().is_established
 
     def close_between_requests(self) -> None:
         self._leave_direct_mode()

@@ -167,7 +167,7 @@ class Acceptor:
         """Return False if its client has gone."""
         connection, _, is_assigned = self._waiting.pop()
         if len(self._waiting) >= _MIN_BACKLOG:
-            state = read_tcp_state(connection)
+            state = read_tcp_state(connection.fileno())
             if not state.is_established and state.input_age >= _MIN_CLIENT_TIMEOUT:
                 connection.close()
                 return False

@@ -34,9 +34,10 @@ class Route:
     path: str
     scopes: tuple[Scope, ...]  # An API key needs one of these. Empty for a public route.
     handler: Callable[..., Any]
-    # "main": a coroutine in the main process, with a ServerContext. "read": one in a request process, with a
-    # Retriever. "batcher": a function with a Retriever, which returns the arguments of `Batcher.submit_request`.
-    runner: Literal["main", "read", "batcher"] = "main"
+    # "main": a coroutine in the main process, with a ServerContext. "ingest": one in the ingest process, with an
+    # IngestContext. "read": one in a request process, with a Retriever. "batcher": a function with a Retriever, which
+    # returns the arguments of `Batcher.submit_request`.
+    runner: Literal["main", "ingest", "read", "batcher"] = "main"
     concurrency: int = 1  # How many requests of a "read" route a process runs at once.
     response_limit: int = 0  # The bytes of the memory budget that a "read" with a large response needs free.
     body_limit: int = 2 << 20  # In bytes, before and after decompression.
@@ -50,8 +51,11 @@ class Route:
     def annotations(self) -> dict[str, Any]:
         return get_type_hints(self.handler)
 
+    def is_retrieval(self) -> bool:
+        return self.runner in ("read", "batcher")
+
     def is_write(self) -> bool:
-        return self.method == "POST" and self.runner == "main"
+        return self.method == "POST" and not self.is_retrieval()
 
     def parse_arguments(self, request: HttpRequest) -> dict[str, Any]:
         """Return the handler's keyword arguments, or raise InvalidInputError."""

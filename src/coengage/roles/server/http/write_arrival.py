@@ -16,18 +16,19 @@ _CLOCK_MONOTONIC_COARSE = 6  # Its resolution is that of an input's age.
 _MAX_BUFFERED_BYTES = 32 << 10  # A larger body may have waited for space in the socket's receive buffer.
 
 
-def date_write(request: HttpRequest, connection: HttpConnection) -> None:
-    """Call this as soon as `request` is parsed."""
-    age, now = connection.measure_input_age(), read_clock()
+def date_write(request: HttpRequest, connection: HttpConnection) -> bool:
+    """Call this as soon as `request` is parsed. Return whether the client has closed the connection."""
+    (is_established, _, age), now = connection.read_tcp_state(), read_clock()
     request.received_at = now - max(age - _KERNEL_TICK_SECONDS, 0.0)
     delay = connection.measure_stall() if len(request.body) > _MAX_BUFFERED_BYTES else 0.0
     max_age = max(age + time.clock_getres(_CLOCK_MONOTONIC_COARSE), delay)
     request.concurrent_until = now - max_age + CONCURRENCY_SECONDS
+    return not is_established
 
 
-def check_client(request: HttpRequest, connection: HttpConnection) -> None:
+def check_client(request: HttpRequest, has_client_closed: bool) -> None:
     """A client that has closed its side may wait for the response, or may have given up and sent other writes."""
-    if connection.has_client_closed():
+    if has_client_closed:
         if read_clock() > request.concurrent_until - _KERNEL_TICK_SECONDS:
             raise UnavailableError("the write was delayed, and its client has closed the connection: send it again")
         request.concurrent_until = request.received_at

@@ -1,11 +1,16 @@
-"""Calls in both directions between the main process and a request process, over a private socket pair."""
+"""Calls in both directions between the main process and one of its children, over a private socket pair."""
 
 import asyncio
 import itertools
+import os
 import pickle
+import signal
 import socket
+import sys
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeAlias
+
+import uvloop
 
 from coengage.core.tasks import start_task
 from coengage.roles.server.runtime.frames import FrameProtocol
@@ -23,9 +28,6 @@ class ControlChannel(FrameProtocol):
         self._handlers = handlers
         self._call_ids = itertools.count()
         self._results: dict[int, asyncio.Future[Any]] = {}
-
-    async def attach_socket(self, sock: socket.socket) -> None:
-        await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=sock)
 
     def call(self, name: str, *arguments: object) -> asyncio.Future[Any]:
         """Send a call at once. Its result is None if the other process exits first."""
@@ -62,3 +64,17 @@ class ControlChannel(FrameProtocol):
             self._send_value(call_id, _RESULT, await self._handlers[name](*arguments))
         except Exception as error:
             self._send_value(call_id, _ERROR, RuntimeError(f"call {name} failed in the other process: {error!r}"))
+
+
+def run_child_process(create_channel: Callable[[], ControlChannel]) -> None:
+    """Answer the main process's calls until it closes the socket whose descriptor is the command's argument."""
+
+    async def serve_calls() -> None:
+        channel = create_channel()
+        await channel.attach_socket(socket.socket(fileno=int(sys.argv[1])))
+        await channel.closed.wait()
+        os._exit(0)  # An orderly exit would wait for the threads.
+
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates reloads and the shutdown.
+    uvloop.run(serve_calls())

@@ -9,8 +9,9 @@ from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from dataclasses import replace
 
-from coengage.core.errors import OverloadError, UnavailableError
+from coengage.core.errors import UnavailableError
 from coengage.roles.server.app.log_scans import client_closed_event
+from coengage.roles.server.app.storage_outage import explain_refusal
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import CHUNK_SIZE, convert_error, encode_error_response
 from coengage.roles.server.http.route import RouteTable
@@ -84,22 +85,14 @@ class MainProcessService:
         try:
             await self.append_body(request_id, request.body)
             request.body = self._bodies.pop(request_id)
-            chunks = await self._run_handler(request)
+            chunks = await self._routes.get_route(request).run_handler(self._context, request)
         except Exception as error:
-            chunks = [encode_error_response(convert_error(error))]
+            refusal = convert_error(error)
+            refusal = await explain_refusal(refusal, request.path, self._find_cause) if self._find_cause else refusal
+            chunks = [encode_error_response(refusal)]
         del self._closed_events[request_id]
         self._responses[request_id] = deque(chunks)
         return await self.read_response(request_id)
-
-    async def _run_handler(self, request: HttpRequest) -> list[bytes]:
-        try:
-            return await self._routes.get_route(request).run_handler(self._context, request)
-        except UnavailableError as error:
-            is_explained = request.path.startswith("/v1/") and not isinstance(error, OverloadError)
-            if is_explained and self._find_cause and (cause := await self._find_cause()):
-                is_recovery = request.path == "/v1/recover"  # It has its own causes, such as the clocks.
-                raise UnavailableError(f"{error}. So far, {cause}" if is_recovery else cause) from error
-            raise
 
     async def report_closed_client(self, request_id: int) -> None:
         if event := self._closed_events.get(request_id):

@@ -5,14 +5,11 @@ import contextlib
 import fcntl
 import gc
 import os
-import signal
 import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
-
-import uvloop
 
 from coengage.config import Config
 from coengage.config.cluster import SecurityConfig
@@ -33,7 +30,8 @@ from coengage.roles.server.http.direct_sockets import DESCRIPTOR_LIMIT
 from coengage.roles.server.http.listener import Acceptor, ListenerHandles
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.tls import HandshakeThread, PublicCertificate, TlsTransport
-from coengage.roles.server.processes.control_channel import ControlChannel
+from coengage.roles.server.ingest.channel import IngestClient
+from coengage.roles.server.processes.control_channel import ControlChannel, run_child_process
 from coengage.roles.server.processes.kernel_compiler import can_fill_kernel_cache, compile_all_kernels
 from coengage.roles.server.processes.main_requests import MainProcessClient
 from coengage.roles.server.reads.failover import ReadForwarder
@@ -64,6 +62,7 @@ class ProcessSettings(NamedTuple):
     failover_listener: ListenerHandles
     arrival_sums_path: Path
     certificate: PublicCertificate | None
+    ingest_connector: int  # A descriptor. See ingest/channel.py.
 
 
 def lower_background_priority() -> None:
@@ -107,7 +106,8 @@ class RequestProcess:
         batcher = Batcher(self._clients, DirectResponder(retriever, self._clients), responder, interval)
         reads, main_process = ReadRunner(retriever, self._clients.read_memory), MainProcessClient(self.channel)
         routes, access = RouteTable(ROUTES), AccessPolicy(config.security.api_keys)
-        self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, metrics)
+        ingest = IngestClient(settings.ingest_connector)
+        self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, ingest, metrics)
         self._peer_router = PeerRouter(retriever, reads)
         self._tls_context = settings.certificate.create_context() if settings.certificate else None
         self._peer_transport, self._handshakes = PeerTransport(config), HandshakeThread()
@@ -185,23 +185,18 @@ class RequestProcess:
         await self._peer_transport.accept(lambda: service, connection)
 
 
-async def _run_process(control_socket: socket.socket) -> None:
+def _create_channel() -> ControlChannel:
     lower_background_priority()
-    channel = RequestProcess().channel
-    await channel.attach_socket(control_socket)
-    await channel.closed.wait()
-    os._exit(0)  # An orderly exit would wait for a thread that is loading a version.
+    return RequestProcess().channel
 
 
 def main() -> None:
-    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.SIG_IGN)  # The main process coordinates reloads and the shutdown.
     sys.setswitchinterval(0.0001)  # A thread that loads a version must yield to the event loop quickly.
     # In a process with threads, each doubling of the descriptor table blocks for an RCU grace period. Grow it now.
     os.close(fcntl.fcntl(0, fcntl.F_DUPFD, min(os.sysconf("SC_OPEN_MAX"), DESCRIPTOR_LIMIT) - 1))
     gc.freeze()  # A collection that scans the imported modules takes longer than the latency budget.
     gc.set_threshold(700, 10, 1000)  # So does one that scans thousands of connections: make those rare.
-    uvloop.run(_run_process(socket.socket(fileno=int(sys.argv[1]))))
+    run_child_process(_create_channel)
 
 
 if __name__ == "__main__":

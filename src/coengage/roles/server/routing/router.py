@@ -1,8 +1,10 @@
-"""Sends each request of the public port to the batcher, the read runner or the main process."""
+"""Sends each request of the public port to the batcher, the read runner, the ingest process or the main process."""
 
+import asyncio
 import contextlib
+import functools
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
 
 from coengage.core.errors import (
@@ -20,6 +22,7 @@ from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import HttpError, decode_status
 from coengage.roles.server.http.route import ANY_KEY, Route, RouteTable
 from coengage.roles.server.http.write_arrival import check_client, date_write
+from coengage.roles.server.ingest.channel import IngestClient, WriteHead
 from coengage.roles.server.processes.main_requests import MainProcessClient
 from coengage.roles.server.reads.failover import PeerRefusalError, ReadForwarder
 from coengage.roles.server.reads.retriever import Retriever
@@ -40,6 +43,7 @@ class Router:
     reads: ReadRunner
     forwarder: ReadForwarder
     main_process: MainProcessClient
+    ingest: IngestClient
     metrics: SharedMetrics
 
     def admit_request(self, request: HttpRequest) -> Admission:
@@ -65,6 +69,13 @@ class Router:
             self.batcher.submit_request(connection.get_reply_address(sequence), *arguments)
         elif route.runner == "read":
             connection.stream_response(sequence, request, self._answer_read(route, request))
+        elif route.runner == "ingest":
+            has_client_closed = date_write(request, connection)
+            if connection.is_next_response(sequence):
+                check_client(request, has_client_closed)
+                self._submit_write(route, request, functools.partial(connection.send_response, sequence))
+            else:  # The writes of a connection take effect in order.
+                connection.stream_response(sequence, request, self._answer_pipelined_write(route, request, connection))
         else:
             if route.is_write():
                 date_write(request, connection)
@@ -76,7 +87,7 @@ class Router:
         self.metrics.increment(Counter.SHED_REQUESTS, isinstance(error, OverloadError))
 
     def _record_response(self, route: Route | None, request: HttpRequest | None, status: int, cause: str) -> None:
-        if route and route.runner != "main":
+        if route and route.is_retrieval():
             self.metrics.increment(status)
         else:
             self.metrics.count_route_response(self.routes.indexes[route] if route else UNKNOWN_ROUTE, status)
@@ -126,11 +137,26 @@ class Router:
                 raise
         return await self._start_read(route, request)  # The request has waited for the switch.
 
+    def _submit_write(self, route: Route, request: HttpRequest, send_response: Callable[[bytes], None]) -> None:
+        def receive_response(response: bytes, status: int, cause: str) -> None:
+            self._record_response(route, request, status, cause)
+            send_response(response)
+
+        self.ingest.submit_write(request, WriteHead.from_request(request), receive_response)
+
+    async def _answer_pipelined_write(
+        self, route: Route, request: HttpRequest, connection: HttpConnection
+    ) -> AsyncGenerator[bytes, None]:
+        check_client(request, connection.has_client_closed())
+        response = asyncio.Future[bytes]()
+        self._submit_write(route, request, response.set_result)
+        yield await asyncio.shield(response)
+
     async def _answer_in_main_process(
         self, route: Route, request: HttpRequest, connection: HttpConnection
     ) -> AsyncGenerator[bytes, None]:
         if route.is_write():
-            check_client(request, connection)
+            check_client(request, connection.has_client_closed())
         async with contextlib.aclosing(self.main_process.send_request(request, connection.has_client_closed)) as chunks:
             first_chunk = await anext(chunks)
             self._record_response(route, request, *decode_status(first_chunk))

@@ -1,6 +1,7 @@
 """Length-prefixed frames on a stream: the wire format of shard reads and of a server's control channel."""
 
 import asyncio
+import socket
 import struct
 from typing import cast
 
@@ -28,9 +29,12 @@ class FrameProtocol(asyncio.BufferedProtocol):
     def receive_frame(self, call_id: int, version: int, shard: int, kind: int, payload: memoryview) -> None:
         raise NotImplementedError
 
-    def send_frame(self, call_id: int, version: int, shard: int, kind: int, payload: Buffer) -> None:
+    def send_frame(self, call_id: int, version: int, shard: int, kind: int, *parts: Buffer) -> None:
         if not self.transport.is_closing():
-            self.transport.writelines((_HEADER.pack(len(payload), call_id, version, shard, kind), payload))
+            self.transport.writelines((_HEADER.pack(sum(map(len, parts)), call_id, version, shard, kind), *parts))
+
+    async def attach_socket(self, sock: socket.socket) -> None:
+        await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=sock)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)

@@ -1,5 +1,6 @@
-"""Request counters in shared memory. Each request process writes its own row, and the main process sums the rows."""
+"""Request counters in shared memory. Each process writes its own row, and the main process sums the rows."""
 
+import bisect
 import collections
 import os
 import struct
@@ -18,6 +19,8 @@ from coengage.retrieval.scenario_counts import SCENARIO_COLUMN_COUNT
 from coengage.roles.server.runtime.shared_memory import map_shared_file
 
 LATENCY_BOUNDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 1.0)
+INGEST_BOUNDS = (0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.25, 0.5, 0.75, 1.0, 2.5, 5.0, 7.5, 10.0)
+INGEST_ROW = -1  # It follows those of the request processes and of the main process.
 
 
 class Counter(StrEnum):
@@ -30,6 +33,9 @@ class Counter(StrEnum):
     HEDGED_SHARD_READS = "Messages repeated to another replica after a delay or failure."
     SHARD_READ_BYTES = "Bytes received from other shards."
     CONNECTIONS = "Accepted client connections."
+    SAVED_EVENTS = "Events that this server has acknowledged."
+    SAVED_ITEMS = "Item updates that this server has acknowledged."
+    INGEST_FAILURES = "Batches of events that this server could not save."
 
 
 MAX_ROUTE_COUNT = 64
@@ -39,7 +45,8 @@ _STATUS_LIMIT = 600
 _COLUMNS: dict[int | Counter, int] = {key: column for column, key in enumerate((*range(_STATUS_LIMIT), *Counter))}
 BATCH_COLUMN, DEGRADED_COLUMN = _COLUMNS[Counter.BATCHES], _COLUMNS[Counter.DEGRADED_RESPONSES]
 _PROCESS_ID_COLUMN = len(_COLUMNS)
-_LATENCY_SUM_COLUMN = _PROCESS_ID_COLUMN + 1  # In microseconds.
+_INGEST_SUM_COLUMN = _PROCESS_ID_COLUMN + 1  # In microseconds. The buckets follow it.
+_LATENCY_SUM_COLUMN = _INGEST_SUM_COLUMN + len(INGEST_BOUNDS) + 2  # In microseconds.
 _FIRST_BUCKET_COLUMN = _LATENCY_SUM_COLUMN + 1
 _FIRST_ROUTE_COLUMN = _FIRST_BUCKET_COLUMN + len(LATENCY_BOUNDS) + 1
 _FIRST_SCENARIO_COLUMN = _FIRST_ROUTE_COLUMN + MAX_ROUTE_COUNT * _STATUS_LIMIT
@@ -89,6 +96,15 @@ class SharedMetrics:
     def record_latency(self, arrival_time: float) -> None:
         record = struct.pack("d", arrival_time)
         self.record_latencies(Array(UInt8, record), len(record), 0)
+
+    def record_ingest_duration(self, seconds: float) -> None:
+        self._row[_INGEST_SUM_COLUMN] += int(1e6 * seconds)
+        self._row[_INGEST_SUM_COLUMN + 1 + bisect.bisect_left(INGEST_BOUNDS, seconds)] += 1
+
+    def read_ingest_durations(self) -> tuple[list[int], float]:
+        """Return the count per bucket of INGEST_BOUNDS and of the overflow bucket, and the sum of the seconds."""
+        microseconds, *counts = self._table[INGEST_ROW, _INGEST_SUM_COLUMN:_LATENCY_SUM_COLUMN].tolist()
+        return counts, microseconds / 1e6
 
     def read_totals(self) -> RequestMetrics:
         totals = self._table[:, :_FIRST_ROUTE_COLUMN].sum(axis=0).tolist()

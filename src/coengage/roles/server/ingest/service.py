@@ -1,0 +1,120 @@
+"""Answers the writes of all request processes.
+
+Small JSON bodies of live events are decoded together, and take no task. Every other write, and any body that the kernel
+refuses, runs its route's handler, which defines the result and the errors of both paths.
+"""
+
+import asyncio
+import functools
+import itertools
+from collections.abc import Awaitable, Callable
+
+from coengage.core.clock import read_clock
+from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.results import Acknowledgement
+from coengage.core.tasks import start_task
+from coengage.log.write.origin import WriteOrigin
+from coengage.roles.server.app.context import IngestContext
+from coengage.roles.server.app.order_routes import get_origin
+from coengage.roles.server.app.storage_outage import explain_refusal
+from coengage.roles.server.http.event_bodies import decode_json_bodies, has_json_lines
+from coengage.roles.server.http.responses import convert_error, encode_error_response, encode_response
+from coengage.roles.server.http.route import RouteTable
+from coengage.roles.server.ingest.channel import IngestConnection, Throttle, Write, WriteHead
+from coengage.roles.server.runtime.metrics import Counter, SharedMetrics
+
+_EVENTS_PATH = "/v1/events"
+_MAX_COMBINED_BODY_BYTES = 1 << 18
+_DECODING_INTERVAL = 0.004
+
+
+@functools.lru_cache(256)
+def _describe_head(head: WriteHead) -> tuple[bool | None, bool]:
+    """Return the result of `has_json_lines`, or None if the handler must run, and whether other headers follow."""
+    headers = dict(head.headers)
+    is_plain = head.path == _EVENTS_PATH and not head.query and b"content-encoding" not in headers
+    content_type = headers.pop(b"content-type", b"").decode("latin-1")
+    return has_json_lines(content_type) if is_plain else None, bool(headers)
+
+
+@functools.lru_cache(256)  # The batches of a commit share their offset.
+def _encode_acknowledgement(accepted: int, offset: int, _second: int) -> bytes:
+    return encode_response(Acknowledgement(accepted, offset))[0]
+
+
+class IngestService:
+    def __init__(
+        self,
+        routes: RouteTable,
+        context: IngestContext,
+        metrics: SharedMetrics,
+        find_cause: Callable[[], Awaitable[str | None]],
+    ) -> None:
+        self._routes, self._context, self._metrics, self._find_cause = routes, context, metrics, find_cause
+        self._small_writes: list[tuple[IngestConnection, Write, bool, WriteOrigin]] = []
+        self._throttle = Throttle(_DECODING_INTERVAL, lambda: start_task(self._submit_small_writes()))
+
+    def handle_write(self, connection: IngestConnection, write: Write) -> None:
+        has_lines, has_origin_headers = _describe_head(write.head)
+        if has_lines is None or write.body_size > _MAX_COMBINED_BODY_BYTES:
+            return start_task(self._run_handler(connection, write))
+        origin = WriteOrigin(write.received_at, "", write.concurrent_until - write.received_at, 0, _EVENTS_PATH)
+        try:
+            origin = get_origin(write.create_request()) if has_origin_headers else origin
+        except InvalidInputError as error:
+            return start_task(self._refuse_write(connection, write, error))
+        self._small_writes.append((connection, write, has_lines, origin))
+        return self._throttle.request_flush()
+
+    async def _submit_small_writes(self) -> None:
+        writes, self._small_writes, writer = self._small_writes, [], self._context.log_writer
+        try:
+            await writer.clock.read_agreed_time()
+            bodies = []
+            for _, write, has_lines, origin in writes:
+                origin.arrival_ms = writer.clock.convert_time(write.received_at).latest_ms
+                bodies.append((write.body, has_lines, origin.arrival_ms))
+            events, bounds = decode_json_bodies(bodies, tuple(self._context.config.events.weights))
+        except Exception as error:
+            for connection, write, *_ in writes:
+                start_task(self._refuse_write(connection, write, error))
+            return
+        row_bytes = events.get_total_buffer_size() // max(len(events), 1)
+        for (connection, write, _, origin), (start, end) in zip(writes, itertools.pairwise(bounds), strict=True):
+            if end == start:
+                start_task(self._run_handler(connection, write))
+                continue
+            try:
+                offset = writer.submit_events(events, range(start, end), row_bytes * (end - start), origin)
+                offset.add_done_callback(functools.partial(self._answer_small_write, connection, write, end - start))
+            except UnavailableError as error:
+                start_task(self._refuse_write(connection, write, error))
+
+    def _answer_small_write(
+        self, connection: IngestConnection, write: Write, accepted: int, offset: asyncio.Future[int]
+    ) -> None:
+        if isinstance(error := offset.exception(), Exception):
+            start_task(self._refuse_write(connection, write, error))
+        else:
+            self._acknowledge_write(connection, write, accepted, offset.result())
+
+    async def _run_handler(self, connection: IngestConnection, write: Write) -> None:
+        try:
+            route = self._routes.get_route(request := write.create_request())
+            result = await route.handler(self._context, **route.parse_arguments(request))
+        except Exception as error:
+            await self._refuse_write(connection, write, error)
+        else:
+            self._acknowledge_write(connection, write, result.accepted, result.offset)
+
+    def _acknowledge_write(self, connection: IngestConnection, write: Write, accepted: int, offset: int) -> None:
+        now, has_events = read_clock(), write.head.path == _EVENTS_PATH
+        self._metrics.increment(Counter.SAVED_EVENTS if has_events else Counter.SAVED_ITEMS, accepted)
+        if has_events:
+            self._metrics.record_ingest_duration(now - write.received_at)
+        connection.send_response(write, _encode_acknowledgement(accepted, offset, int(now)))
+
+    async def _refuse_write(self, connection: IngestConnection, write: Write, error: Exception) -> None:
+        refusal = await explain_refusal(convert_error(error), write.head.path, self._find_cause)
+        self._metrics.increment(Counter.INGEST_FAILURES, refusal.status >= 500 and write.head.path == _EVENTS_PATH)
+        connection.send_response(write, encode_error_response(refusal))
