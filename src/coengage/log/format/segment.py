@@ -25,7 +25,14 @@ from coengage.core.files import FileReference, compute_checksum
 from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import SPARSE_FIELDS, select_event_columns
-from coengage.log.format.packed_blocks import PACKED_SCHEMA, convert_record_batch, pack_blocks, unpack_blocks
+from coengage.log.format.packed_blocks import (
+    PACKED_SCHEMA,
+    concatenate_blocks,
+    convert_record_batch,
+    pack_blocks,
+    pack_rows,
+    unpack_rows,
+)
 from coengage.log.format.parquet_blocks import decode_parquet, encode_parquet
 from coengage.log.format.records import ROW_SCHEMAS, RecordType
 from coengage.migrations.directives import ACTION_NAMES
@@ -175,7 +182,7 @@ def describe_blocks(name: str, blocks: Sequence[Buffer]) -> tuple[Literal[3], st
 def encode_blocks(
     rows: pa.Table, event_types: tuple[str, ...], slots: range, block_width: int, *, is_packed: bool = False
 ) -> list[Buffer]:
-    """Return one block for each `block_width` of `slots`. Rows keep their order within a block."""
+    """Return one block for each `block_width` of `slots`. Rows keep their order. Packed blocks cover all slots."""
     if rows.num_rows == 0:
         return [b""] * (len(slots) // block_width)
     (batch,) = (select_event_columns(rows, PACKED_SCHEMA.names) if is_packed else rows).combine_chunks().to_batches()
@@ -183,14 +190,27 @@ def encode_blocks(
         types = batch[type_index]
         indexes = _remap_types(types.indices, tuple(types.dictionary.to_pylist()), event_types)
         batch = batch.set_column(type_index, "event_type", indexes)
+    if is_packed:
+        return pack_blocks(pack_rows(batch), block_width)
     bounds = np.array([0, len(batch)])
     if block_width < len(slots):
         block_indexes = (batch["slot"].to_numpy() - slots.start) // block_width
         batch = batch.take(np.argsort(block_indexes, kind="stable"))
         bounds = compute_offsets(np.bincount(block_indexes, minlength=len(slots) // block_width))
-    if is_packed:
-        return pack_blocks(batch, bounds)
     return [encode_parquet(batch[start:end]) if end > start else b"" for start, end in pairwise(bounds.tolist())]
+
+
+def regroup_blocks(
+    segments: Sequence[Segment], contents: Sequence[Buffer], block_width: int
+) -> tuple[tuple[str, ...], list[Buffer]]:
+    """Return the event types and the packed blocks of the concatenation of `segments`, which have one block each."""
+    event_types = unite_event_types(segment.event_types for segment in segments)
+    rows, row_counts = concatenate_blocks(contents)
+    for segment, (start, end) in zip(segments, pairwise(compute_offsets(row_counts).tolist()), strict=True):
+        if segment.event_types != event_types[: len(segment.event_types)]:
+            indexes = rows.records["event_type"][start:end]
+            indexes[:] = _remap_types(pa.array(indexes), segment.event_types, event_types)
+    return event_types, pack_blocks(rows, block_width)
 
 
 def omit_rows(segment: Segment, slots: NDArray[np.uint8], is_omitted: NDArray[np.bool_]) -> Segment:
@@ -324,10 +344,10 @@ def _decode_parquet(segments: Sequence[Segment], contents: Sequence[Buffer]) -> 
 
 
 def _decode_packed(segments: Sequence[Segment], contents: Sequence[Buffer]) -> tuple[_Columns, NDArray[np.int64]]:
-    columns, row_counts = unpack_blocks(
+    rows, row_counts = concatenate_blocks(
         [
             convert_record_batch(data) if segment.format_version == 1 else data
             for segment, data in zip(segments, contents, strict=True)
         ]
     )
-    return _fill_defaults(columns, segments, row_counts), row_counts
+    return _fill_defaults(unpack_rows(rows), segments, row_counts), row_counts

@@ -29,6 +29,7 @@ from coengage.log.format.tombstones import Tombstones, erase_user_ids, limit_to_
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES, MAX_OLD_SEGMENT_BYTES
 from coengage.log.read.intact_reader import IntactBlockReader
 from coengage.log.read.reader import SegmentReader, Window
+from coengage.log.write.committer import load_segment_kernels
 from coengage.transport.files.client import FileClient
 
 _SLOTS_PER_STEP = 16  # A thread decodes only this many slots of the inputs at a time.
@@ -136,7 +137,7 @@ def _remove_keys(attributes: pa.Table, keys: pa.Table) -> pa.Table:
 
 
 def load_merge_kernels() -> None:
-    """This and PyArrow's first conversion each hold the GIL for about 0.5 s, which would later delay commits."""
+    load_segment_kernels()
     event = {"user_id": "user", "item_id": "item", "event_type": "click", "timestamp": 0}
     hash_events(pa.Table.from_pylist([event], EVENT_SCHEMA))
 

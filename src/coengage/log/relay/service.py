@@ -23,7 +23,7 @@ from coengage.log.read.reader import SegmentReader
 from coengage.log.relay.channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
 from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
 from coengage.log.write.commit_pacing import CommitPacer
-from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
+from coengage.log.write.committer import Committer, SegmentWrite, concatenate_segments
 from coengage.log.write.conflict_check import MARKER_PREFIXES, MarkerStore
 from coengage.log.write.deletion_locks import UnlockedUsersCheck, UsersLockedError, find_locked_tables
 from coengage.log.write.origin import SettledWritesError
@@ -34,7 +34,7 @@ from coengage.transport.files.store import FileStore
 
 _GATHER_GAP, _MAX_GATHER_TIME = 0.012, 0.04  # A commit starts once no further request has arrived for the gap.
 _STALL_SECONDS = 0.5  # After such a wait, some senders have probably failed over from a relay that had committed.
-_MAX_INLINE_BYTES = 4 << 20  # About 15 ms of work. A thread would wait for the GIL longer than that.
+_MAX_INLINE_BYTES = 8 << 20  # About 10 ms of work. A thread would wait for the GIL longer than that.
 _POLL_HISTORY_LENGTH = 8
 _POLL_TIMEOUT = 5.0
 _MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from the file service.
@@ -130,13 +130,13 @@ def _find_locked_requests(error: UsersLockedError, requests: Sequence[AppendRequ
 
 
 def _combine_segments(requests: Sequence[AppendRequest]) -> SegmentWrite:
-    return encode_segment(_decode_rows(requests), is_live=True)
+    for request in requests:
+        request.segment.find_blocks(range(SLOT_COUNT))[0].verify(request.block)
+    return concatenate_segments([request.segment for request in requests], [request.block for request in requests])
 
 
 def _decode_rows(requests: Sequence[AppendRequest]) -> pa.Table:
     blocks = [block for request in requests for block in request.segment.find_blocks(range(SLOT_COUNT))]
-    for block, request in zip(blocks, requests, strict=True):
-        block.verify(request.block)
     return decode_blocks(blocks, [request.block for request in requests], range(SLOT_COUNT))
 
 

@@ -9,7 +9,8 @@ import pyarrow as pa
 from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
-from coengage.log.format.records import RecordType
+from coengage.events.schema import EVENT_SCHEMA
+from coengage.log.format.records import RecordType, add_slots
 from coengage.log.format.segment import (
     WRITTEN_DIRECTORY,
     Segment,
@@ -17,6 +18,7 @@ from coengage.log.format.segment import (
     describe_blocks,
     encode_blocks,
     find_max_timestamp,
+    regroup_blocks,
     unite_event_types,
 )
 from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY, NEWEST_DELETION_KEY, NEWEST_KEY, NEWEST_RETRACTION_KEY
@@ -70,6 +72,29 @@ def encode_segment(
         max_timestamp=find_max_timestamp(rows, record_type),
     )
     return SegmentWrite(segment, b"".join(blocks))
+
+
+def concatenate_segments(segments: Sequence[Segment], contents: Sequence[Buffer]) -> SegmentWrite:
+    """Combine unsaved segments of live events, which have one block each, without decoding them."""
+    row_count = sum(segment.row_count for segment in segments)
+    event_types, blocks = regroup_blocks(segments, contents, _choose_written_width(RecordType.EVENT, row_count))
+    segment = Segment(
+        *describe_blocks("", blocks),
+        event_types=event_types,
+        stored_type=RecordType.EVENT,
+        holds_live_events=True,
+        row_count=row_count,
+        decoded_size=sum(map(len, blocks)),
+        acknowledged_at=0,
+        max_timestamp=max(segment.max_timestamp or 0 for segment in segments),
+    )
+    return SegmentWrite(segment, b"".join(blocks))
+
+
+def load_segment_kernels() -> None:
+    """Each kernel's load and PyArrow's first conversion hold the GIL for long, which would later delay commits."""
+    event = {"user_id": "user", "item_id": "item", "event_type": "click", "timestamp": 0}
+    encode_segment(add_slots(pa.Table.from_pylist([event], EVENT_SCHEMA)))
 
 
 class Committer:

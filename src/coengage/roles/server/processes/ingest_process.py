@@ -12,8 +12,7 @@ from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
 from coengage.etcd.client import EtcdClient
-from coengage.events.decoding import JSON_MEDIA_TYPE, decode_events
-from coengage.log.format.records import add_slots
+from coengage.log.write.committer import load_segment_kernels
 from coengage.log.write.writer import LogWriter
 from coengage.roles.server.app.context import IngestContext
 from coengage.roles.server.app.routes import ROUTES
@@ -27,13 +26,6 @@ from coengage.roles.server.runtime.metrics import INGEST_ROW, SharedMetrics
 from coengage.transport.files.client import FileClient
 
 
-def _load_decoders(config: Config) -> None:
-    """Load the kernels. PyArrow's first conversion also imports pandas if it is installed, which takes 1 s."""
-    body = b'[{"user_id": 1, "item_id": 1}]'
-    add_slots(decode_events(body, JSON_MEDIA_TYPE, None, 0))
-    decode_json_bodies([(body, False, 0)], tuple(config.events.weights))
-
-
 class IngestProcess:
     """The main process calls the public methods through the control channel."""
 
@@ -45,7 +37,8 @@ class IngestProcess:
     async def start_serving(self, config: Config, metrics_path: Path, connector_descriptor: int) -> None:
         configure_logging(config.node.name)
         process_membership.is_joining = True
-        _load_decoders(config)
+        load_segment_kernels()
+        decode_json_bodies([], tuple(config.events.weights))
         gc.freeze()
         metrics = SharedMetrics(metrics_path, INGEST_ROW)
         metrics.register_process()
