@@ -205,6 +205,27 @@ def test_api_keys_are_enforced_over_tls(tmp_path):
             for request_headers, status in zip(headers, statuses, strict=True):
                 with HttpSocket(server.port, create_tls_context(files, is_server=False)) as connection:
                     assert connection.send_request(target, method, headers=request_headers).status == status
+        with HttpSocket(server.port, create_tls_context(files, is_server=False)) as connection:
+            responses = [connection.send_request("/v1/events", "POST", b"[]", headers[key]) for key in (3, 3, 3, 2)]
+            assert [response.status for response in responses] == [200, 200, 200, 403]  # The form has the key.
+
+
+def test_writes_with_a_repeated_head_keep_their_bodies_request_ids_and_order(connection):
+    def encode_write(index):
+        return encode_request("/v1/events", "POST", b"%d" % 10**index, [f"X-Request-ID: r{index}", f"Trace: {index}"])
+
+    def check_response(index):
+        response = connection.read_response()
+        assert (response.body, response.headers["x-request-id"]) == (b"%d" % 10**index, f"r{index}")
+
+    for index in range(12):
+        connection.send_bytes(encode_write(index))
+        check_response(index)
+    data = b"".join(map(encode_write, range(4)))
+    for part in data[: len(encode_write(0))], data[len(encode_write(0)) : -1], data[-1:]:
+        connection.send_bytes(part)
+    for index in range(4):
+        check_response(index)
 
 
 @pytest.mark.parametrize(

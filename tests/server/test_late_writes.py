@@ -59,3 +59,16 @@ def test_write_that_waited_for_a_paused_ingest_process_is_refused(cluster):
         assert read_newest_offset(cluster) == offset
         connection.send_bytes(EVENT_REQUEST)
         assert connection.read_response().decode_json()["offset"] > offset
+
+
+def test_killed_ingest_process_fails_its_writes_and_is_replaced(cluster):
+    offset, process = read_newest_offset(cluster), find_ingest_process(cluster)
+    with connect_to_server(cluster) as connection:
+        process.suspend()
+        connection.send_bytes(EVENT_REQUEST)
+        with connect_to_server(cluster) as other_connection:
+            assert other_connection.send_request("/healthz").status == 200
+        process.kill()
+        assert connection.read_response().status == 503
+        connection.send_bytes(EVENT_REQUEST)
+        assert connection.read_response().decode_json()["offset"] > offset

@@ -107,7 +107,7 @@ def _distribute_rows(data: Bytes, users: Bytes, items: Bytes, cursors: Array[_Cu
 
 def pack_blocks(rows: PackedRows, block_width: int) -> list[Buffer]:
     """Return a block for each `block_width` slots. Rows keep their order within a block."""
-    parts = [Array(UInt8, data) for data in (rows.records.view(np.uint8), rows.user_data, rows.item_data)]
+    parts: list[Bytes] = [Array(UInt8, data) for data in (rows.records.view(np.uint8), rows.user_data, rows.item_data)]
     cursors = np.zeros(SLOT_COUNT // block_width, get_dtype(_Cursors))
     content = np.empty(sum(map(len, parts)) + _HEADER_SIZE * len(cursors), np.uint8)
     _distribute_rows(parts[0], parts[1], parts[2], Array(_Cursors, cursors), Array(UInt8, content))

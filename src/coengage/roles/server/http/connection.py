@@ -2,9 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
-from typing import NamedTuple, Protocol, cast
+from typing import NamedTuple, Protocol, Self, cast
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import BatchTooLargeError, CoengageError, UnavailableError
@@ -18,6 +18,7 @@ from coengage.roles.server.http.request_queue import ReplyAddress
 from coengage.roles.server.http.responses import HttpError, ResponseEdit, convert_error, encode_error_response
 from coengage.roles.server.http.tcp_state import CLOSED_STATE, TcpState, read_tcp_state
 from coengage.roles.server.http.templates import RequestForm, add_form, get_template
+from coengage.roles.server.http.write_forms import WriteForm
 from coengage.roles.server.runtime.metrics import Counter
 
 MAX_PIPELINED_REQUESTS = 256
@@ -60,6 +61,8 @@ class HttpConnection(asyncio.Protocol):
         self._forms: tuple[RequestForm, ...] = ()  # Of the latest template, which the next one extends.
         self._is_direct = False
         self._parsed_count = 0  # Recommendation requests parsed in Python since a kernel last matched one.
+        self._write_form: WriteForm | None = None
+        self._parsed_write_count = 0  # Since a write last matched the form.
         self._is_streaming = False
         self._parser: RequestParser | None = RequestParser(self)  # None once no further request is accepted.
         self._request_count = self._response_count = 0
@@ -106,7 +109,11 @@ class HttpConnection(asyncio.Protocol):
         if self._template and self._parser.is_idle:
             data = self._match_input(data, self._template)
         try:
-            self._parser.feed_data(data)
+            if (form := self._write_form) and self._parser.is_idle and (request := form.match_request(data)):
+                self._parsed_write_count = 0
+                self._start_request(request, form.handle_request)
+            else:
+                self._parser.feed_data(data)
         except Exception as error:
             self._refuse(error)
         if self._request_count - self._response_count >= MAX_PIPELINED_REQUESTS:
@@ -148,20 +155,23 @@ class HttpConnection(asyncio.Protocol):
         self._body_memory.used += len(chunk)
 
     def receive_request(self, request: HttpRequest) -> None:
-        sequence = self._request_count
         if self._body_size:
-            self._body_sizes[sequence] = self._body_memory, self._body_size
+            self._body_sizes[self._request_count] = self._body_memory, self._body_size
         self._request, self._body_size, self._is_continue_due, self._receiving_seconds = None, 0, False, 0.0
+        self._start_request(request, self._handler.handle_request)
+        if self._parser is None:
+            raise EOFError  # Ends the parsing of the current input.
+
+    def _start_request(self, request: HttpRequest, handle_request: Callable[[HttpRequest, Self, int], None]) -> None:
+        sequence = self._request_count
         self._request_count += 1
         if not request.keep_alive or self._group.is_draining:
             self._parser, self._is_input_unread = None, request.keep_alive
         self._edit_response(request, sequence)
         try:
-            self._handler.handle_request(request, self, sequence)
+            handle_request(request, self, sequence)
         except Exception as error:
             self.send_response(sequence, self._encode_refusal(request, error))
-        if self._parser is None:
-            raise EOFError  # Ends the parsing of the current input.
 
     def stream_response(self, sequence: int, request: HttpRequest, chunks: AsyncGenerator[bytes, None]) -> None:
         """`chunks` starts only when all earlier responses are written. Its first chunk must have the whole head."""
@@ -202,6 +212,12 @@ class HttpConnection(asyncio.Protocol):
         if is_due and (forms := add_form(self._forms, http_request, request, min_version)):
             self._template, self._forms = get_template(forms), forms
 
+    def learn_write_form(self, create_form: Callable[[], WriteForm | None]) -> None:
+        """Like `learn_template`. A connection that sends only one write learns nothing."""
+        self._parsed_write_count += 1
+        if self._parsed_write_count > 1 and self._parsed_write_count.bit_count() == 1:
+            self._write_form = create_form() or self._write_form
+
     def match_assembled_request(self, request: HttpRequest, sequence: int) -> bool:
         """Let a kernel decode a long body that has arrived in parts. Return whether that has queued the request."""
         if len(request.body) < _MIN_ASSEMBLED_BODY_BYTES or not self._forms or self._parser is None:
@@ -216,12 +232,10 @@ class HttpConnection(asyncio.Protocol):
 
     def forget_template(self) -> None:
         self._leave_direct_mode()
-        self._template, self._forms = None, ()
+        self._template, self._forms, self._write_form = None, (), None
 
     def is_next_response(self, sequence: int) -> bool:
         """Return whether all requests before the one with number `sequence` are answered."""
-        if self._is_direct:
-            self._leave_direct_mode()
         return sequence == self._response_count
 
     def has_backlog(self) -> bool:

@@ -42,9 +42,20 @@ _READ_HEADERS = {b"connection", b"content-length", b"proxy-connection", b"upgrad
 _VARIABLE_VALUE_PATTERN = re.compile(rb"[ -~]+")
 
 
+def has_plain_framing(request: HttpRequest) -> bool:
+    return request.keep_alive and not request.headers.keys() & {b"transfer-encoding", b"content-encoding", b"expect"}
+
+
+def mark_head(request: HttpRequest, target: bytes) -> bytes:
+    lines = [b"%b %b HTTP/1.1" % (request.method.encode(), target)]
+    for name, value in request.header_lines:
+        lines.append(b"%b: %b" % (name, _mark_header_value(request, name.lower(), value)))
+    return b"\r\n".join([*lines, b"", b""])
+
+
 def create_pattern(request: HttpRequest) -> bytes | None:
     """Return the pattern of a valid recommendation request, or None if only Python can parse it."""
-    if not request.keep_alive or request.headers.keys() & {b"transfer-encoding", b"content-encoding", b"expect"}:
+    if not has_plain_framing(request):
         return None
     target, body = request.path.encode(), b""
     if request.method == "GET" and not request.body:
@@ -53,10 +64,7 @@ def create_pattern(request: HttpRequest) -> bytes | None:
         target += b"?" + query
     elif request.method != "POST" or not (body := _mark_body(bytes(request.body))):
         return None
-    lines = [b"%b %b HTTP/1.1" % (request.method.encode(), target)]
-    for name, value in request.header_lines:
-        lines.append(b"%b: %b" % (name, _mark_header_value(request, name.lower(), value)))
-    return b"\r\n".join([*lines, b"", body])
+    return mark_head(request, target) + body
 
 
 def has_list_marker(pattern: bytes, name: str) -> bool:

@@ -10,18 +10,18 @@ from coengage.core.errors import UnavailableError
 from coengage.log.write.origin import CONCURRENCY_SECONDS
 from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
+from coengage.roles.server.http.write_forms import MAX_BUFFERED_BYTES
 
 _KERNEL_TICK_SECONDS = 0.01  # An input's age is too high by at most this, and a write must never be dated too early.
-_CLOCK_MONOTONIC_COARSE = 6  # Its resolution is that of an input's age.
-_MAX_BUFFERED_BYTES = 32 << 10  # A larger body may have waited for space in the socket's receive buffer.
+_AGE_RESOLUTION = time.clock_getres(6)  # That of CLOCK_MONOTONIC_COARSE.
 
 
 def date_write(request: HttpRequest, connection: HttpConnection) -> bool:
     """Call this as soon as `request` is parsed. Return whether the client has closed the connection."""
     (is_established, _, age), now = connection.read_tcp_state(), read_clock()
     request.received_at = now - max(age - _KERNEL_TICK_SECONDS, 0.0)
-    delay = connection.measure_stall() if len(request.body) > _MAX_BUFFERED_BYTES else 0.0
-    max_age = max(age + time.clock_getres(_CLOCK_MONOTONIC_COARSE), delay)
+    delay = connection.measure_stall() if len(request.body) > MAX_BUFFERED_BYTES else 0.0
+    max_age = max(age + _AGE_RESOLUTION, delay)
     request.concurrent_until = now - max_age + CONCURRENCY_SECONDS
     return not is_established
 

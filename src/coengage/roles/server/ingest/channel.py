@@ -10,7 +10,7 @@ import math
 import socket
 from collections import defaultdict
 from collections.abc import Callable
-from typing import TypeAlias, cast
+from typing import NamedTuple, TypeAlias, cast
 
 import msgspec
 
@@ -24,16 +24,20 @@ from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import decode_status, encode_error_response
 from coengage.roles.server.runtime.frames import FrameProtocol
 
-ResponseCallback: TypeAlias = Callable[[bytes, int, str], None]  # With the result of `decode_status`.
-
-_HEADER_NAMES = (
-    b"content-type",
-    b"content-encoding",
-    *(name.lower().encode() for name in (WRITE_ID_HEADER, CALL_TIME_HEADER)),
-)
+ORIGIN_HEADERS = WRITE_ID_HEADER.lower().encode(), CALL_TIME_HEADER.lower().encode()
+_HEADER_NAMES = b"content-type", b"content-encoding", *ORIGIN_HEADERS
 _MESSAGE_INTERVAL = 0.004
 _FULL_MESSAGE_BYTES = 1 << 16
 _WRITE_OVERHEAD_BYTES = 2 << 10
+
+
+class WriteResponse(NamedTuple):
+    data: bytes
+    status: int
+    cause: str
+
+
+ResponseCallback: TypeAlias = Callable[[WriteResponse], None]
 
 
 class WriteHead(msgspec.Struct, array_like=True, frozen=True):
@@ -133,12 +137,12 @@ class _ClientProtocol(FrameProtocol):
         refusal = encode_error_response(UnavailableError("the server's ingest process did not answer"))
         self._deliver_response(refusal, list(self._callbacks))
 
-    def _deliver_response(self, response: bytes, numbers: list[int]) -> None:
-        status, cause = decode_status(response)
+    def _deliver_response(self, data: bytes, numbers: list[int]) -> None:
+        response = WriteResponse(data, *decode_status(data))
         for number in numbers:
             callback, cost = self._callbacks.pop(number)
             self._memory.used -= cost
-            callback(response, status, cause)
+            callback(response)
 
 
 class IngestClient:

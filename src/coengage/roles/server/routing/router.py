@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 
 from coengage.core.errors import (
@@ -22,7 +22,8 @@ from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import HttpError, decode_status
 from coengage.roles.server.http.route import ANY_KEY, Route, RouteTable
 from coengage.roles.server.http.write_arrival import check_client, date_write
-from coengage.roles.server.ingest.channel import IngestClient, WriteHead
+from coengage.roles.server.http.write_forms import WriteForm, WriteHandler, create_write_form
+from coengage.roles.server.ingest.channel import ORIGIN_HEADERS, IngestClient, WriteHead, WriteResponse
 from coengage.roles.server.processes.main_requests import MainProcessClient
 from coengage.roles.server.reads.failover import PeerRefusalError, ReadForwarder
 from coengage.roles.server.reads.retriever import Retriever
@@ -59,10 +60,7 @@ class Router:
             if connection.match_assembled_request(request, sequence):
                 return
             arguments = route.handler(self.retriever, **route.parse_arguments(request))
-            # Requests that match a template are not checked, and a reload may have followed this request's head.
-            with contextlib.suppress(AuthenticationError, PermissionDeniedError):
-                self.access.check_access(route.scopes, request.headers)
-                request.access_headers = self.access.list_read_headers(request.headers)
+            if self._allow_repetition(route, request):
                 connection.learn_template(request, *arguments)
             if sequence == 0 and self.batcher.is_too_late(connection.opened_at):
                 raise OverloadError(OVERLOAD_DETAIL)
@@ -70,31 +68,35 @@ class Router:
         elif route.runner == "read":
             connection.stream_response(sequence, request, self._answer_read(route, request))
         elif route.runner == "ingest":
-            has_client_closed = date_write(request, connection)
-            if connection.is_next_response(sequence):
-                check_client(request, has_client_closed)
-                self._submit_write(route, request, functools.partial(connection.send_response, sequence))
-            else:  # The writes of a connection take effect in order.
-                connection.stream_response(sequence, request, self._answer_pipelined_write(route, request, connection))
+            handle_write = functools.partial(self._handle_write, route, WriteHead.from_request(request))
+            handle_write(request, connection, sequence)
+            connection.learn_write_form(lambda: self._create_write_form(route, request, handle_write))
         else:
             if route.is_write():
                 date_write(request, connection)
             connection.stream_response(sequence, request, self._answer_in_main_process(route, request, connection))
 
+    def _allow_repetition(self, route: Route, request: HttpRequest) -> bool:
+        """Requests that match a template or form are not checked, and a reload may have followed this head."""
+        try:
+            self.access.check_access(route.scopes, request.headers)
+        except (AuthenticationError, PermissionDeniedError):
+            return False
+        request.access_headers = self.access.list_read_headers(request.headers)
+        return True
+
     def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:
         route = self.routes.find_route(request) if request else None
-        self._record_response(route, request, error.status, str(error))
+        self._record_response(route, request.get_request_id() if request else b"", error.status, str(error))
         self.metrics.increment(Counter.SHED_REQUESTS, isinstance(error, OverloadError))
 
-    def _record_response(self, route: Route | None, request: HttpRequest | None, status: int, cause: str) -> None:
+    def _record_response(self, route: Route | None, request_id: bytes, status: int, cause: str) -> None:
         if route and route.is_retrieval():
             self.metrics.increment(status)
         else:
             self.metrics.count_route_response(self.routes.indexes[route] if route else UNKNOWN_ROUTE, status)
         if status >= 400 and (route is None or route.scopes):  # A failing /readyz is no refusal.
-            log_response(
-                route.path if route else "unknown", status, request.get_request_id() if request else b"", cause=cause
-            )
+            log_response(route.path if route else "unknown", status, request_id, cause=cause)
 
     async def _answer_read(self, route: Route, request: HttpRequest) -> AsyncGenerator[bytes, None]:
         arrival_time = time.monotonic()
@@ -137,20 +139,40 @@ class Router:
                 raise
         return await self._start_read(route, request)  # The request has waited for the switch.
 
-    def _submit_write(self, route: Route, request: HttpRequest, send_response: Callable[[bytes], None]) -> None:
-        def receive_response(response: bytes, status: int, cause: str) -> None:
-            self._record_response(route, request, status, cause)
-            send_response(response)
+    def _create_write_form(self, route: Route, request: HttpRequest, handle_write: WriteHandler) -> WriteForm | None:
+        if not request.headers.keys().isdisjoint(ORIGIN_HEADERS) or not self._allow_repetition(route, request):
+            return None
+        request.access_headers += (b"content-type",)
+        return create_write_form(request, handle_write)
 
-        self.ingest.submit_write(request, WriteHead.from_request(request), receive_response)
+    def _handle_write(
+        self, route: Route, head: WriteHead, request: HttpRequest, connection: HttpConnection, sequence: int
+    ) -> None:
+        has_client_closed = date_write(request, connection)
+        if connection.is_next_response(sequence):
+            check_client(request, has_client_closed)
+            callback = functools.partial(self._answer_write, route, request.get_request_id(), connection, sequence)
+            self.ingest.submit_write(request, head, callback)
+        else:  # The writes of a connection take effect in order.
+            connection.stream_response(
+                sequence, request, self._answer_pipelined_write(route, head, request, connection)
+            )
+
+    def _answer_write(
+        self, route: Route, request_id: bytes, connection: HttpConnection, sequence: int, response: WriteResponse
+    ) -> None:
+        self._record_response(route, request_id, response.status, response.cause)
+        connection.send_response(sequence, response.data)
 
     async def _answer_pipelined_write(
-        self, route: Route, request: HttpRequest, connection: HttpConnection
+        self, route: Route, head: WriteHead, request: HttpRequest, connection: HttpConnection
     ) -> AsyncGenerator[bytes, None]:
         check_client(request, connection.has_client_closed())
-        response = asyncio.Future[bytes]()
-        self._submit_write(route, request, response.set_result)
-        yield await asyncio.shield(response)
+        result = asyncio.Future[WriteResponse]()
+        self.ingest.submit_write(request, head, result.set_result)
+        response = await asyncio.shield(result)
+        self._record_response(route, request.get_request_id(), response.status, response.cause)
+        yield response.data
 
     async def _answer_in_main_process(
         self, route: Route, request: HttpRequest, connection: HttpConnection
@@ -159,7 +181,7 @@ class Router:
             check_client(request, connection.has_client_closed())
         async with contextlib.aclosing(self.main_process.send_request(request, connection.has_client_closed)) as chunks:
             first_chunk = await anext(chunks)
-            self._record_response(route, request, *decode_status(first_chunk))
+            self._record_response(route, request.get_request_id(), *decode_status(first_chunk))
             yield first_chunk
             async for chunk in chunks:
                 yield chunk
