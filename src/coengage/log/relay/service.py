@@ -34,7 +34,6 @@ from coengage.transport.files.store import FileStore
 
 _GATHER_GAP, _MAX_GATHER_TIME = 0.012, 0.04  # A commit starts once no further request has arrived for the gap.
 _STALL_SECONDS = 0.5  # After such a wait, some senders have probably failed over from a relay that had committed.
-_MAX_INLINE_BYTES = 8 << 20  # About 10 ms of work. A thread would wait for the GIL longer than that.
 _POLL_HISTORY_LENGTH = 8
 _POLL_TIMEOUT = 5.0
 _MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from the file service.
@@ -104,8 +103,7 @@ class AppendRelay:
             needs_check = True
 
     async def _save_requests(self, requests: Sequence[AppendRequest]) -> dict[str, int]:
-        is_small = sum(request.segment.size for request in requests) <= _MAX_INLINE_BYTES
-        write = _combine_segments(requests) if is_small else await asyncio.to_thread(_combine_segments, requests)
+        write = await asyncio.to_thread(_combine_segments, requests)
         senders = [request.epoch for request in requests]
         names = [sender.get_next_name(WRITTEN_DIRECTORY) for sender in senders]
         start_times = [request.conflict_start_ms for request in requests]
