@@ -2,7 +2,7 @@ import asyncio
 import contextlib
 import math
 import time
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -10,8 +10,10 @@ from coengage.cli.node_files import override_config
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOTS_PER_STRIPE, compute_slot, get_shard_slots
+from coengage.log.metadata.catalog import Catalog, read_catalog
 from coengage.log.read.reader import SegmentReader
-from coengage.log.tail import tailer as tailer_module
+from coengage.log.tail import subscription as subscription_module
+from coengage.log.tail.poller import Poll, combine_polls
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
 from coengage.transport.cluster_clock import ClusterClock, ClusterTime
@@ -26,7 +28,7 @@ class Consumer:
         self.rows, self.hides, self.deleted_ids, self.times_ms = [], [], [], []
 
     async def apply_chunk(self, chunk):
-        assert max(len(chunk.events), len(chunk.hides), len(chunk.deletions)) <= tailer_module.MAX_CHUNK_ROWS
+        assert max(len(chunk.events), len(chunk.hides), len(chunk.deletions)) <= subscription_module.MAX_CHUNK_ROWS
         self.hides += [(hide["item_id"], hide["is_hidden"]) for hide in chunk.hides.to_pylist()]
         self.deleted_ids += (user_ids := chunk.deletions["user_id"].to_pylist())
         self.rows = [row for row in self.rows if row[0] not in user_ids]
@@ -55,7 +57,7 @@ async def run_consumer(tailer, slots=ALL_SLOTS, log_offset=0):
 
 @pytest.fixture
 async def tailer(log, monkeypatch):
-    monkeypatch.setattr(tailer_module, "MAX_CHUNK_ROWS", 500)
+    monkeypatch.setattr(subscription_module, "MAX_CHUNK_ROWS", 500)
     async with LogTailer(log.config, log.etcd, log.files, SteadyClock.start()) as log_tailer:
         yield log_tailer
 
@@ -177,7 +179,7 @@ async def test_version_load_reads_no_past_deletion(log, tailer, monkeypatch):
     assert (len(consumer.deleted_ids), next_consumer.deleted_ids, read_ranges.call_count) == (1000, [], 0)
 
 
-@pytest.mark.parametrize("method_name", ["send_request", "read_ranges"])
+@pytest.mark.parametrize("method_name", ["send_hedged_request", "read_ranges"])
 async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(log, tailer, disable_prefetch, monkeypatch, method_name):
     failures = asyncio.Queue()
 
@@ -190,8 +192,8 @@ async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(log, tailer, disa
         assert consumer.subscription.applied_at == -math.inf
         assert await consumer.wait_for_rows() == await consumer.wait_for_rows() == []
         with monkeypatch.context() as patch:
-            patch.setattr(tailer._relay if method_name == "send_request" else log.files, method_name, fail_read)
-            if method_name == "send_request":
+            patch.setattr(tailer._relay if method_name == "send_hedged_request" else log.files, method_name, fail_read)
+            if method_name == "send_hedged_request":
                 await failures.get()  # The poll that was already waiting has returned.
             await log.append_events(10)
             acknowledgement_time = read_clock()
@@ -199,6 +201,68 @@ async def test_an_unreadable_log_is_lag_and_an_idle_log_is_not(log, tailer, disa
                 await failures.get()
             assert consumer.subscription.applied_at < acknowledgement_time
         assert await consumer.wait_for_rows() == log.get_expected_rows()
+
+
+async def test_hide_and_deletion_pass_a_backlog_and_remove_the_events_that_were_read_ahead(log, tailer):
+    for _ in range(2):
+        await log.append_events(2500, user_id="user-1", timestamp=1)
+    consumer, event_counts = Consumer(tailer.subscribe(ALL_SLOTS, 0)), []
+
+    async def apply_chunk(chunk):
+        await consumer.apply_chunk(chunk)
+        if chunk.events and not event_counts:
+            await log.writer.append_hides(["hidden"])
+            await log.delete_user("user-1")
+        if chunk.events:
+            event_counts.append(len(chunk.events))
+            await tailer._polls.wait_for_poll(0)
+            await asyncio.sleep(0.01)
+
+    async with run_in_background(consumer.subscription.run(apply_chunk)):
+        await consumer.subscription.caught_up.wait()
+    assert (consumer.hides, consumer.deleted_ids, consumer.rows) == ([("hidden", True)], ["user-1"], [])
+    assert sum(event_counts) < 5000
+
+
+async def test_parts_that_were_read_ahead_are_delivered_before_a_failure(log, monkeypatch):
+    for _ in range(2):
+        await log.append_events(600)
+        await log.compact_log()
+    segments, read_ranges = (await read_catalog(log.etcd)).event_segments, log.files.read_ranges
+
+    async def read_first_segment(requests, *arguments):
+        if requests[0][0].name != segments[0].name:
+            raise UnavailableError("timeout")
+        return await read_ranges(requests, *arguments)
+
+    monkeypatch.setattr(log.files, "read_ranges", read_first_segment)
+    reader, parts = SegmentReader(log.files, log.addresses, ALL_SLOTS, max_group_bytes=1), []
+    with pytest.raises(UnavailableError):
+        async for part in reader.map_groups(segments, len, is_bulk=False, read_ahead=4):
+            parts.append(part)
+    assert parts[-1][0] == segments[:1] and sum(row_count for _, row_count in parts) == 600
+
+
+async def test_poll_goes_to_a_second_relay_while_the_first_only_sends_heartbeats(log, tailer, monkeypatch):
+    async def wait_forever(*_):
+        await asyncio.Event().wait()
+
+    async with run_consumer(tailer) as consumer:
+        await consumer.wait_for_rows()
+        monkeypatch.setattr(tailer._relay._connections[0], "send_message", wait_forever)
+        for _ in range(2):
+            await log.append_events(600)
+            assert await consumer.wait_for_rows() == log.get_expected_rows()
+    assert log.addresses[0] in tailer._relay.list_avoided_nodes()
+
+
+def test_combined_polls_have_each_segment_once_although_relays_differ():
+    def create_poll(after_revision, revision):
+        segments = [Mock(last_offset=offset + 1, is_merged=False) for offset in range(after_revision, revision)]
+        return Poll(0.0, after_revision, Catalog(revision, segments))
+
+    poll = combine_polls([create_poll(0, 1), create_poll(2, 6), create_poll(4, 4), create_poll(4, 8)], 0)
+    assert (poll.after_revision, [segment.last_offset for segment in poll.catalog.segments]) == (2, [3, 4, 5, 6, 7, 8])
 
 
 async def test_tailer_reads_only_the_relay_and_continues_when_it_is_paused(storage_cluster, monkeypatch):

@@ -17,7 +17,7 @@ def chunks(tailer, monkeypatch):
         await apply_chunk(consumer, chunk)
 
     monkeypatch.setattr(Consumer, "apply_chunk", record_chunk)
-    monkeypatch.setattr(tailer_module, "MAX_CHUNK_ROWS", 1_000_000)
+    monkeypatch.setattr("coengage.log.tail.subscription.MAX_CHUNK_ROWS", 1_000_000)
     monkeypatch.setattr(tailer_module, "read_memory_limit", lambda: 16 << 20)
     return applied_chunks
 

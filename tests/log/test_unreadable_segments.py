@@ -82,7 +82,7 @@ async def test_server_starts_without_damaged_events(
     async def apply_chunk(chunk):
         chunks.append(chunk)
 
-    monkeypatch.setattr(tailer, "_ACTIVE_USER_MS", -1000 * age_seconds)
+    monkeypatch.setattr("coengage.log.tail.subscription._ACTIVE_USER_MS", -1000 * age_seconds)
     offset, chunks = await log.append_events(100), []
     segment = await damage_last_segment(log, shared_storage, (0, 0, 0))
     await log.append_events(50)

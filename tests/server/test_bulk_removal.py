@@ -7,7 +7,7 @@ import pytest
 
 from coengage.live import removal_backlog
 from coengage.live.table_writer import TableWriter
-from coengage.log.tail.tailer import LogChunk
+from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.requests import U2I2I
 from tests.server import test_live_feed, test_user_removal
 from tests.server.test_live_feed import SECOND_SHARD_USERS, create_chunk

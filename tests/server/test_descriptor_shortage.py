@@ -14,7 +14,7 @@ def test_first_hide_opens_no_file():
     script = """
 import resource
 import pyarrow as pa
-from coengage.log.tail.tailer import RecordType, remove_superseded
+from coengage.log.tail.subscription import RecordType, remove_superseded
 
 hides = pa.table({"item_id": ["tent", "tent"], "offset": [1, 2], "acknowledged_at": [1, 2]})
 resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))

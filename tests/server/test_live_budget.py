@@ -8,7 +8,7 @@ import pytest
 
 from coengage.core.manifest import VersionMemory
 from coengage.live.version_size import estimate_version_bytes
-from coengage.log.tail.tailer import LogChunk
+from coengage.log.tail.subscription import LogChunk
 from coengage.publication.records import BuildStatus
 from coengage.publication.store import SERVER_BUILD_REQUEST_KEY
 from coengage.retrieval.requests import U2U2I

@@ -16,7 +16,7 @@ from coengage.core.clock import read_clock
 from coengage.core.rows import Rows
 from coengage.core.slots import compute_slot
 from coengage.live import activity_log
-from coengage.log.tail.tailer import LogChunk
+from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from coengage.roles.server.feed import live_feed

@@ -15,7 +15,7 @@ from coengage.core.slots import compute_slot
 from coengage.live import activity_log
 from coengage.live.pool import OWNER_MASK
 from coengage.live.table_writer import TableWriter
-from coengage.log.tail.tailer import LogChunk
+from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from tests.server import test_live_feed

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import random
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, Literal, Self, TypeVar
@@ -36,6 +37,7 @@ _HEDGE_DELAYS = {"read": 0.3, "idempotent_write": 0.7, "write": 3600.0, "mainten
 # A follower drops the writes that it forwarded to a failed leader, so a longer wait rarely succeeds.
 _UNHEDGED_TIMEOUT = 2.0
 _REPORT_INTERVAL = 1.0
+_OWN_RETRY_INTERVAL = 5.0  # A read then returns to the own member. Only a read can be hedged away from it quickly.
 _MAX_PENDING_ATTEMPTS_PER_MEMBER = 2  # Per call. Each occupies one of the few connections.
 _MAX_ABANDONED_READS_PER_MEMBER = MAX_CONNECTIONS // 2
 # gRPC's INVALID_ARGUMENT, NOT_FOUND, FAILED_PRECONDITION and OUT_OF_RANGE: every member would refuse the request.
@@ -93,6 +95,9 @@ class EtcdGateway:
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
         )
         self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
+        # A storage node's own member is the only one that can't fail without it.
+        self._own_index = self._addresses.index(config.node.address) if config.node.address in self._addresses else None
+        self._own_retry_time = 0.0
         self._damage_reports: dict[int, asyncio.Task[None]] = {}  # By member index.
         self._abandoned_reads: list[set[asyncio.Task[tuple[bool, Message]]]] = [set() for _ in self._urls]
 
@@ -120,6 +125,8 @@ class EtcdGateway:
         A ForeignClusterError from `decode` ends the call once a majority of the members has caused one.
         """
         body = request if callable(request) else msgspec.json.encode(request)
+        if kind == "read" and self._own_index is not None and time.monotonic() >= self._own_retry_time:
+            self._preferred_index, self._own_retry_time = self._own_index, time.monotonic() + _OWN_RETRY_INTERVAL
         call = _Call(path, body, kind, decode, self._preferred_index, [0] * len(self._urls))
         attempts = (functools.partial(self._run_attempt, call, number) for number in itertools.count())
         try:

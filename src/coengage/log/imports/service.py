@@ -92,7 +92,7 @@ class ImportService:
         catalog = await read_catalog(self._etcd, self._tombstone_revision)
         await self._tombstones.load_deletions(catalog)
         self._tombstone_revision = max(self._tombstone_revision, catalog.revision)
-        return self._tombstones.get_snapshot()
+        return self._tombstones.snapshot or Tombstones(b"")
 
     async def _convert(self, request: ConversionRequest, result: TaskResult) -> None:
         """Hold one segment at a time, whatever the size of the files."""

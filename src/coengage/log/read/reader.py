@@ -6,12 +6,15 @@ import copy
 import functools
 import itertools
 import math
-from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
-from typing import NamedTuple
+from collections import deque
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple, TypeVar
 
+import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
-from coengage.core.errors import CorruptFileError
+from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.slots import SLOT_COUNT, SLOTS_PER_STRIPE
 from coengage.core.tasks import cancel_tasks, map_concurrently
 from coengage.events.schema import concatenate_events
@@ -22,6 +25,8 @@ from coengage.log.format.segment import Block, Segment, decode_blocks
 from coengage.log.relay.channel import RangeContents
 from coengage.migrations.directives import convert_directives
 from coengage.transport.files.client import FileClient
+
+Result = TypeVar("Result")
 
 _GROUP_BYTES = 16 << 20
 _PART_BYTES = 4 << 20  # Of a large merged segment. A server decodes a part before it can check its memory.
@@ -41,11 +46,13 @@ class Window(NamedTuple):
             if segment.last_offset > self.after_offset or segment.acknowledged_at >= self.start_time_ms
         ]
 
-    def select_rows(self, rows: pa.Table) -> pa.Table:
+    def match_rows(self, rows: pa.Table) -> NDArray[np.bool_]:
         is_later = rows["offset"].to_numpy() > self.after_offset
-        if is_later.all():
-            return rows
-        return rows.filter(is_later | (rows["acknowledged_at"].to_numpy() >= self.start_time_ms))
+        return is_later if is_later.all() else is_later | (rows["acknowledged_at"].to_numpy() >= self.start_time_ms)
+
+    def select_rows(self, rows: pa.Table) -> pa.Table:
+        is_match = self.match_rows(rows)
+        return rows if is_match.all() else rows.filter(is_match)
 
 
 class SegmentReader:
@@ -83,13 +90,46 @@ class SegmentReader:
         if group:
             yield group
 
-    async def read_groups(
+    def read_groups(
         self, segments: Iterable[Segment], *, is_bulk: bool = False
     ) -> AsyncGenerator[tuple[list[Segment], pa.Table], None]:
         """Yield the segments that are now complete, and their rows, each user's in log order.
 
         The next group is fetched meanwhile. No read fails between the parts of a segment.
         """
+        return self.map_groups(segments, lambda rows: rows, is_bulk=is_bulk)
+
+    async def map_groups(
+        self, segments: Iterable[Segment], convert: Callable[[pa.Table], Result], *, is_bulk: bool, read_ahead: int = 0
+    ) -> AsyncGenerator[tuple[list[Segment], Result], None]:
+        """As `read_groups`, with `convert(rows)`. Threads decode and convert up to `read_ahead` further parts."""
+        pending: deque[tuple[list[Segment], asyncio.Future[Result]]] = deque()
+        fetch_error = None
+
+        def decode_part(blocks: Sequence[Block], contents: Sequence[memoryview]) -> Result:
+            return convert(decode_blocks(blocks, contents, self._slots))
+
+        try:
+            async with contextlib.aclosing(self._fetch_parts(segments, is_bulk)) as parts:
+                async for group, blocks, contents in parts:
+                    is_packed = all(block.segment.is_packed for block in blocks[:1])
+                    if is_packed and not pending and sum(map(len, contents)) <= _MAX_INLINE_BYTES:
+                        yield group, decode_part(blocks, contents)
+                        continue
+                    future = asyncio.get_running_loop().run_in_executor(None, decode_part, blocks, contents)
+                    pending.append((group, future))
+                    if len(pending) > read_ahead:
+                        yield pending[0][0], await pending.popleft()[1]
+        except UnavailableError as error:
+            fetch_error = error
+        while pending:
+            yield pending[0][0], await pending.popleft()[1]
+        if fetch_error:
+            raise fetch_error
+
+    async def _fetch_parts(
+        self, segments: Iterable[Segment], is_bulk: bool
+    ) -> AsyncGenerator[tuple[list[Segment], list[Block], list[memoryview]], None]:
         groups = list(self._group_segments(await self._expand_bundles(segments)))
         next_fetch = None
         try:
@@ -97,16 +137,9 @@ class SegmentReader:
                 blocks, contents = await (next_fetch or self._fetch_blocks(group, is_bulk))
                 if index < len(groups):
                     next_fetch = asyncio.create_task(self._fetch_blocks(groups[index], is_bulk))
-                if group[0].is_merged and self._estimate_size(group[0]) > self._get_group_bytes():
-                    for start, end in _find_stripe_bounds(blocks):  # Bounds the temporary memory.
-                        rows = await asyncio.to_thread(
-                            decode_blocks, blocks[start:end], contents[start:end], self._slots
-                        )
-                        yield group if end == len(blocks) else [], rows
-                elif not group[0].is_packed or sum(map(len, contents)) > _MAX_INLINE_BYTES:
-                    yield group, await asyncio.to_thread(decode_blocks, blocks, contents, self._slots)
-                else:
-                    yield group, decode_blocks(blocks, contents, self._slots)
+                is_large = group[0].is_merged and self._estimate_size(group[0]) > self._get_group_bytes()
+                for start, end in _find_stripe_bounds(blocks) if is_large else [(0, len(blocks))]:
+                    yield group if end == len(blocks) else [], blocks[start:end], contents[start:end]
         finally:
             await cancel_tasks(next_fetch)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 from types import GenericAlias
 from typing import Any, Generic, TypeAlias, TypeVar
@@ -17,6 +18,7 @@ from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.log.format.segment import Segment
 from coengage.log.metadata.epoch import Epoch
 from coengage.log.tail.poller import Poll
+from coengage.transport.hedging import PeerError, Progress, run_hedged
 from coengage.transport.long_requests import HEARTBEAT_INTERVAL
 from coengage.transport.peer_session import create_peer_session
 
@@ -72,13 +74,14 @@ class TailResponse(msgspec.Struct, array_like=True):
 class _Connection:
     """A WebSocket that is opened in the background, and again after each failure."""
 
-    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
-        self._session, self._url = session, url
+    def __init__(self, session: aiohttp.ClientSession, address: str, path: str) -> None:
+        self._session, self.address, self._url = session, address, f"http://{address}{path}"
         self.socket: aiohttp.ClientWebSocketResponse | None = None
         self.avoided_until = 0.0
         self.has_timed_out = False  # Whether that was the last failure.
         self.is_needed = asyncio.Event()
-        self.connect_task = asyncio.create_task(self._replace_socket(None))
+        # The connection is available once this has ended: it opens the socket, or awaits a hedged response.
+        self.task: asyncio.Task[Any] = asyncio.create_task(self._replace_socket(None))
 
     async def send_message(self, message: bytes, deadline: float, silence_timeout: float) -> bytes | None:
         """Return the response, or None on failure."""
@@ -93,7 +96,7 @@ class _Connection:
                     response = await self.socket.receive_bytes(timeout=silence_timeout)
         except (aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError) as error:
             logger.info("log relay failed", url=self._url, error=repr(error))
-            self.connect_task = asyncio.create_task(self._replace_socket(self.socket))
+            self.task = asyncio.create_task(self._replace_socket(self.socket))
             self.socket, self.avoided_until = None, read_clock() + _AVOIDANCE_SECONDS
             self.has_timed_out = isinstance(error, TimeoutError)
             return None
@@ -119,36 +122,75 @@ class RelayChannel(Generic[Response]):
         message_type: Any = GenericAlias(tuple, (response_type, float))  # With the relay's byte rate.
         self._decoder = msgspec.msgpack.Decoder(message_type | str)  # A string is the cause of a refusal.
         self._session = create_peer_session(config, _CONNECT_TIMEOUT)
-        self._connections = [
-            _Connection(self._session, f"http://{address}{path}") for address in config.cluster.storage_nodes
-        ]
+        self._connections = [_Connection(self._session, address, path) for address in config.cluster.storage_nodes]
         self._spread_order = random.Random(config.node.name).sample(self._connections, len(self._connections))
         self._spread_until = 0.0
 
     async def send_request(self, request: msgspec.Struct, deadline: float) -> tuple[Response, float]:
         """Try the relays in turn. Return the response and the `read_clock` start time of its attempt."""
-        message, start_time = msgspec.msgpack.encode(request), read_clock()
-        is_spread = start_time < self._spread_until or len(message) > _SPREAD_MESSAGE_BYTES
-        connections, refusals = list(self._spread_order if is_spread else self._connections), list[str]()
+        message = msgspec.msgpack.encode(request)
+        connections, refusals = self._order_connections(message), list[str]()
         while connection := await _choose_connection(connections, deadline, may_wait=not refusals):
-            send_time = read_clock()
-            has_timeout = any(other.has_timed_out and other.avoided_until > send_time for other in connections)
+            has_timeout = any(other.has_timed_out and other.avoided_until > read_clock() for other in connections)
             silence_timeout = _SECOND_SILENCE_TIMEOUT if has_timeout else _SILENCE_TIMEOUT
-            if not (data := await connection.send_message(message, deadline, silence_timeout)):
-                continue
-            if isinstance(result := self._decoder.decode(data), str):
+            result = await self._exchange_messages(connection, message, deadline, silence_timeout)
+            if isinstance(result, str):
                 refusals.append(result)
                 connections.remove(connection)
-                connection.avoided_until, connection.has_timed_out = read_clock() + _AVOIDANCE_SECONDS, False
-                continue
-            response, byte_rate = result
-            if byte_rate > SPREAD_BYTE_RATE / (2 * len(self._connections) if is_spread else 1):
-                self._spread_until = start_time + _REGROUP_DELAY
-            return response, send_time
+            elif result:
+                return result
         raise UnavailableError(refusals[-1] if refusals else _TIMEOUT_MESSAGE)
 
+    async def send_hedged_request(self, request: msgspec.Struct, hedge_delay: float) -> tuple[Response, float]:
+        """As `send_request`, for a request without effects. A further relay gets it after each `hedge_delay`."""
+        message = msgspec.msgpack.encode(request)
+        connections, asked = self._order_connections(message), list[_Connection]()
+
+        async def ask_next_relay(progress: Progress) -> tuple[Response, float]:
+            unasked = [connection for connection in connections if connection not in asked]
+            if not (connection := await _choose_connection(unasked, math.inf, may_wait=not asked)):
+                raise PeerError(_TIMEOUT_MESSAGE)
+            asked.append(connection)
+            progress.record()
+            exchange = self._exchange_messages(connection, message, math.inf, _SECOND_SILENCE_TIMEOUT)
+            connection.task = asyncio.create_task(exchange)
+            if not isinstance(result := await asyncio.shield(connection.task), tuple):
+                raise PeerError(result or _TIMEOUT_MESSAGE)
+            for overtaken in asked[: asked.index(connection)]:
+                overtaken.avoided_until = read_clock() + _AVOIDANCE_SECONDS
+            return result
+
+        attempts = [ask_next_relay] * len(connections)
+        return await run_hedged(attempts, hedge_delay, lambda errors: UnavailableError(str(errors[0])))
+
+    def list_avoided_nodes(self) -> list[str]:
+        """Return the storage nodes whose relay is unreachable, or has recently failed or been slow."""
+        now = read_clock()
+        return [relay.address for relay in self._connections if relay.socket is None or relay.avoided_until > now]
+
+    def _order_connections(self, message: bytes) -> list[_Connection]:
+        return list(self._spread_order if self._is_spread(message) else self._connections)
+
+    def _is_spread(self, message: bytes) -> bool:
+        return read_clock() < self._spread_until or len(message) > _SPREAD_MESSAGE_BYTES
+
+    async def _exchange_messages(
+        self, connection: _Connection, message: bytes, deadline: float, silence_timeout: float
+    ) -> tuple[Response, float] | str | None:
+        """Return the response and the send time, the cause of a refusal, or None after a failure."""
+        send_time, is_spread = read_clock(), self._is_spread(message)
+        if not (data := await connection.send_message(message, deadline, silence_timeout)):
+            return None
+        if isinstance(result := self._decoder.decode(data), str):
+            connection.avoided_until, connection.has_timed_out = read_clock() + _AVOIDANCE_SECONDS, False
+            return result
+        response, byte_rate = result
+        if byte_rate > SPREAD_BYTE_RATE / (2 * len(self._connections) if is_spread else 1):
+            self._spread_until = send_time + _REGROUP_DELAY
+        return response, send_time
+
     async def close(self) -> None:
-        await cancel_tasks(*(connection.connect_task for connection in self._connections))
+        await cancel_tasks(*(connection.task for connection in self._connections))
         await self._session.close()
 
 
@@ -156,13 +198,13 @@ async def _choose_connection(connections: list[_Connection], deadline: float, *,
     """Return the first open connection that has not failed recently, or else the one that failed earliest."""
     deadline = min(deadline, read_clock() + _ATTEMPT_TIMEOUT)
     while (now := read_clock()) < deadline:
-        if open_connections := [connection for connection in connections if connection.socket is not None]:
+        if open_connections := [connection for connection in connections if connection.task.done()]:
             return min(open_connections, key=lambda connection: max(connection.avoided_until, now))
         for connection in connections:
             connection.is_needed.set()
         if not may_wait:
             break
-        tasks = [connection.connect_task for connection in connections]
+        tasks = [connection.task for connection in connections]
         done, _ = await asyncio.wait(tasks, timeout=_URGENT_RECONNECT_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
         for task in done:
             task.result()

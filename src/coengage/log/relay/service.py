@@ -1,27 +1,25 @@
-"""A storage node's relay, through which all servers commit live events and tail the log.
+"""A storage node's relay, through which all servers commit live events.
 
-It holds no state that safety depends on: it is one more writer and one more reader of the log.
+It holds no state that safety depends on: it is one more writer of the log.
 """
 
 import asyncio
 import contextlib
-from collections import deque
 from collections.abc import Sequence
 
 import pyarrow as pa
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
-from coengage.core.errors import CorruptFileError
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient
 from coengage.log.format.records import RecordType
 from coengage.log.format.segment import WRITTEN_DIRECTORY, decode_blocks
-from coengage.log.metadata.catalog import EPOCHS_PREFIX, Catalog
+from coengage.log.metadata.catalog import EPOCHS_PREFIX
 from coengage.log.metadata.epoch import CommitRejectedError
 from coengage.log.read.reader import SegmentReader
-from coengage.log.relay.channel import AppendRequest, AppendResponse, RangeContents, TailRequest, TailResponse
-from coengage.log.tail.poller import EtcdPoller, Poll, SharedPolls
+from coengage.log.relay.channel import AppendRequest, AppendResponse
+from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.commit_pacing import CommitPacer
 from coengage.log.write.committer import Committer, SegmentWrite, concatenate_segments
 from coengage.log.write.conflict_check import MARKER_PREFIXES, MarkerStore
@@ -30,13 +28,9 @@ from coengage.log.write.origin import SettledWritesError
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.stalled_events import StalledEventCheck
 from coengage.transport.cluster_clock import ClusterClock
-from coengage.transport.files.store import FileStore
 
 _GATHER_GAP, _MAX_GATHER_TIME = 0.012, 0.04  # A commit starts once no further request has arrived for the gap.
 _STALL_SECONDS = 0.5  # After such a wait, some senders have probably failed over from a relay that had committed.
-_POLL_HISTORY_LENGTH = 8
-_POLL_TIMEOUT = 5.0
-_MAX_CONTENT_BYTES = 16 << 20  # Per response. The server reads the rest from the file service.
 
 
 class AppendRelay:
@@ -136,58 +130,3 @@ def _combine_segments(requests: Sequence[AppendRequest]) -> SegmentWrite:
 def _decode_rows(requests: Sequence[AppendRequest]) -> pa.Table:
     blocks = [block for request in requests for block in request.segment.find_blocks(range(SLOT_COUNT))]
     return decode_blocks(blocks, [request.block for request in requests], range(SLOT_COUNT))
-
-
-class TailRelay:
-    def __init__(self, poller: EtcdPoller, store: FileStore) -> None:
-        self._poller, self._store = poller, store
-        self._polls = SharedPolls(self._record_poll)
-        self._history: deque[Poll] = deque(maxlen=_POLL_HISTORY_LENGTH)
-
-    async def handle_request(self, request: TailRequest) -> TailResponse:
-        arrival_time = read_clock()
-        if not self._has_missed_poll(request.after_revision):
-            async with asyncio.timeout(_POLL_TIMEOUT):
-                await self._polls.wait_for_poll()
-        poll = self._combine_polls(request.after_revision)
-        contents = self._read_contents(poll.catalog, [range(*slots) for slots in request.slot_ranges])
-        return TailResponse(poll._replace(started_at=poll.started_at - arrival_time), contents)
-
-    async def close(self) -> None:
-        await self._polls.close()
-
-    def _has_missed_poll(self, after_revision: int) -> bool:
-        """Return whether a server at `after_revision` can get a current poll without waiting for the next."""
-        if not self._history or self._history[-1].catalog.revision <= after_revision:
-            return False
-        return read_clock() - self._history[-1].started_at < self._poller.interval
-
-    async def _record_poll(self, after_revision: int) -> Poll:
-        self._history.append(await self._poller.read_poll(after_revision))
-        return self._history[-1]
-
-    def _combine_polls(self, after_revision: int) -> Poll:
-        """Return the last poll, extended by the earlier ones that a server at `after_revision` has missed."""
-        poll, *earlier_polls = reversed(self._history)
-        for earlier_poll in earlier_polls:
-            # A merged segment may repeat the offsets of earlier polls.
-            if poll.after_revision <= after_revision or any(segment.is_merged for segment in poll.catalog.segments):
-                break
-            catalog = Catalog(poll.catalog.revision, earlier_poll.catalog.segments + poll.catalog.segments)
-            poll = Poll(poll.started_at, earlier_poll.after_revision, catalog)
-        return poll
-
-    def _read_contents(self, catalog: Catalog, slot_ranges: Sequence[range]) -> RangeContents:
-        """Read the new live events that this node has. They are in the page cache, so no thread is needed."""
-        segments = [
-            segment for segment in catalog.event_segments if segment.holds_live_events and not segment.is_merged
-        ]
-        contents: RangeContents = {}
-        byte_count = 0
-        for run in filter(None, (segment.find_blocks(slots) for segment in segments for slots in slot_ranges)):
-            name, start, end = run[0].segment.name, run[0].start, run[-1].end
-            if (byte_count := byte_count + end - start) > _MAX_CONTENT_BYTES:
-                break
-            with contextlib.suppress(OSError, CorruptFileError):
-                contents[name, start, end] = memoryview(self._store.read_range(name, start, end))
-        return contents

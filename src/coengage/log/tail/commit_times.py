@@ -3,12 +3,14 @@
 import copy
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import Self
 
 import numpy as np
 import pyarrow as pa
 
 from coengage.core.clock import SteadyClock, read_clock
+from coengage.log.format.records import replace_column
 from coengage.log.read.reader import Window
 from coengage.transport.cluster_clock import ClusterClock
 
@@ -40,12 +42,20 @@ class PollHistory:
         self._remove_expired_polls()
         return Window(min(offset, self._polls[0][0]) if self._polls else offset, now_ms - 1000 * self._max_age)
 
-    def correct_times(self, events: pa.Table) -> pa.Table:
-        """Convert `acknowledged_at` to `local_clock`, and raise it to the last poll that missed the event."""
-        poll_counts = np.searchsorted([revision for revision, _ in self._polls], events["offset"].to_numpy())
+    def create_correction(self) -> Callable[[pa.Table], pa.Table]:
+        """Return a function for any thread, and for the events of the polls so far.
+
+        It converts `acknowledged_at` to `local_clock`, and raises it to the last poll that missed the event.
+        """
+        revisions, error_ms = np.array([revision for revision, _ in self._polls]), self._clock_error_ms
         bounds = np.array([0, *(self.local_clock.convert_time(started_at) for _, started_at in self._polls)])
-        times = np.maximum(events["acknowledged_at"].to_numpy() + self._clock_error_ms, bounds[poll_counts])
-        return events.set_column(events.schema.get_field_index("acknowledged_at"), "acknowledged_at", [times])
+
+        def correct_times(events: pa.Table) -> pa.Table:
+            poll_counts = revisions.searchsorted(events["offset"].to_numpy())
+            times = np.maximum(events["acknowledged_at"].to_numpy() + error_ms, bounds[poll_counts])
+            return replace_column(events, "acknowledged_at", pa.array(times))
+
+        return correct_times
 
     def _remove_expired_polls(self) -> None:
         while self._polls and self._polls[0][1] < read_clock() - self._max_age:

@@ -2,9 +2,10 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Coroutine
+from collections import deque
+from collections.abc import Awaitable, Callable, Reversible
 from dataclasses import asdict
-from typing import Any, NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import structlog
 
@@ -19,6 +20,8 @@ from coengage.log.metadata.epoch import AttachedRead
 _MAX_POLL_INTERVAL = 0.2
 _POLLS_PER_MAX_LAG = 5
 _COMMIT_TOLERANCE = 0.4  # A commit carries the next poll if it is at most this many intervals early or late.
+_IDLE_SECONDS = 2.0  # After that long without a poll, the segments since the last one are probably of no use.
+_MAX_STREAM_POLLS = 25  # Merges may have replaced the segments of older ones.
 
 logger = structlog.get_logger(__name__)
 
@@ -29,9 +32,31 @@ class Poll(NamedTuple):
     catalog: Catalog  # The segments that hold the offsets above `after_revision`.
 
 
+ReadPoll: TypeAlias = Callable[[int], Awaitable[Poll]]  # The argument is an `after_revision`.
+
+
+def get_poll_interval(config: Config) -> float:
+    return min(_MAX_POLL_INTERVAL, config.serving.pool_max_lag / _POLLS_PER_MAX_LAG)
+
+
+def combine_polls(polls: Reversible[Poll], after_revision: int) -> Poll:
+    """Return the last of the successive `polls`, extended back to `after_revision` if the earlier ones allow that."""
+    poll, *earlier_polls = reversed(polls)
+    for earlier in earlier_polls:
+        if poll.after_revision <= after_revision or earlier.catalog.revision < poll.after_revision:
+            break
+        if any(segment.is_merged for segment in earlier.catalog.segments + poll.catalog.segments):
+            break  # It may repeat the offsets of the other poll.
+        if earlier.after_revision < poll.after_revision:
+            segments = [segment for segment in earlier.catalog.segments if segment.last_offset <= poll.after_revision]
+            catalog = Catalog(poll.catalog.revision, segments + poll.catalog.segments)
+            poll = Poll(poll.started_at, earlier.after_revision, catalog)
+    return poll
+
+
 class EtcdPoller:
     def __init__(self, config: Config, etcd: EtcdClient) -> None:
-        self.interval = min(_MAX_POLL_INTERVAL, config.serving.pool_max_lag / _POLLS_PER_MAX_LAG)
+        self.interval = get_poll_interval(config)
         self._etcd = etcd
         self._started_at = -math.inf
         self._revision = self._commit_count = 0
@@ -81,25 +106,52 @@ class EtcdPoller:
 class SharedPolls:
     """Calls `read_poll` once for all waiting callers, each time with the revision of the previous poll."""
 
-    def __init__(self, read_poll: Callable[[int], Coroutine[Any, Any, Poll]]) -> None:
+    def __init__(self, read_poll: ReadPoll) -> None:
         self._read_poll = read_poll
         self._task: asyncio.Task[Poll] | None = None
-        self._revision = 0
 
-    async def wait_for_poll(self) -> Poll:
+    async def wait_for_poll(self, after_revision: int) -> Poll:
+        """`after_revision` applies only to the first poll after an idle period."""
         if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._read_with_retries())
+            if self._task and read_clock() - (poll := self._task.result()).started_at < _IDLE_SECONDS:
+                after_revision = poll.catalog.revision
+            self._task = asyncio.create_task(_read_with_retries(self._read_poll, after_revision))
         return await asyncio.shield(self._task)
 
     async def close(self) -> None:
         await cancel_tasks(self._task)
 
-    async def _read_with_retries(self) -> Poll:
-        while True:
-            try:
-                poll = await self._read_poll(self._revision)
-            except UnavailableError as error:
-                logger.warning("cannot poll the log", error=str(error))
-            else:
-                self._revision = poll.catalog.revision
-                return poll
+
+class PollStream:
+    """Keeps one poll running, so that a subscription learns of new segments while it applies earlier ones."""
+
+    def __init__(self, read_poll: ReadPoll, after_revision: int) -> None:
+        self._read_poll = read_poll
+        self._task = asyncio.create_task(_read_with_retries(read_poll, after_revision))
+        self._polls: deque[Poll] = deque(maxlen=_MAX_STREAM_POLLS)
+
+    def peek_poll(self, after_revision: int) -> Poll | None:
+        """Return the polls since the last `take_poll` as one, if a further poll has just finished."""
+        if not self._task.done():
+            return None
+        self._polls.append(poll := self._task.result())
+        self._task = asyncio.create_task(_read_with_retries(self._read_poll, poll.catalog.revision))
+        return combine_polls(self._polls, after_revision)
+
+    async def take_poll(self, after_revision: int) -> Poll:
+        if not self._polls:
+            await asyncio.wait([self._task])
+        poll = self.peek_poll(after_revision) or combine_polls(self._polls, after_revision)
+        self._polls.clear()
+        return poll
+
+    async def aclose(self) -> None:
+        await cancel_tasks(self._task)
+
+
+async def _read_with_retries(read_poll: ReadPoll, after_revision: int) -> Poll:
+    while True:
+        try:
+            return await read_poll(after_revision)
+        except UnavailableError as error:
+            logger.warning("cannot poll the log", error=str(error))

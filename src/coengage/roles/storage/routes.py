@@ -15,7 +15,8 @@ from coengage.log.format.segment import Segment
 from coengage.log.maintenance.merge import MergeRequest, load_merge_kernels
 from coengage.log.maintenance.merge_client import MERGE_PATH, VERIFICATION_PATH
 from coengage.log.relay.channel import APPEND_PATH, TAIL_PATH, AppendRequest, TailRequest
-from coengage.log.relay.service import AppendRelay, TailRelay
+from coengage.log.relay.service import AppendRelay
+from coengage.log.relay.tail_service import TailRelay
 from coengage.log.tail.poller import EtcdPoller
 from coengage.log.write.quorum import QuorumUploader
 from coengage.roles.storage.local_files import StorageFileClient

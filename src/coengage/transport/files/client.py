@@ -67,6 +67,9 @@ class FileClient:
     async def close(self) -> None:
         await self._session.close()
 
+    def avoid_peer(self, address: str) -> None:
+        self._slow_until[address] = time.monotonic() + _SLOW_PEER_SECONDS
+
     async def put(self, address: str, file: FileReference, chunks: Sequence[Buffer], *, sync: bool) -> None:
         """Store `chunks`, which the receiver verifies against `file`. With `sync`, return after its fsync."""
         loop = asyncio.get_running_loop()
@@ -227,7 +230,7 @@ class FileClient:
                     raise CopyError(f"file service {address}: {error}") from error
 
             async def fetch_others(_: Progress) -> dict[int, Result]:
-                self._slow_until[address] = time.monotonic() + _SLOW_PEER_SECONDS
+                self.avoid_peer(address)
                 return await fetch_groups(indexes, excluded | {address})
 
             try:

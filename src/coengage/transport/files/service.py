@@ -26,7 +26,7 @@ from coengage.transport.security import resolve_bind_address
 from coengage.transport.send_window import ByteRate, SendWindow
 
 _MAX_QUERY_BYTES = 1 << 30
-# Range reads have their own threads, so that a build's reads don't delay commits. More threads contend for the GIL.
+# Each kind of range read has its own threads, so that a build delays no commit or tailer. More contend for the GIL.
 _RANGE_THREAD_COUNT = 2
 _JOIN_TIMEOUT = 2.0
 _MAX_REPAIR_COUNT = 16
@@ -65,8 +65,10 @@ class FileService:
     async def __aenter__(self) -> Self:
         async with contextlib.AsyncExitStack() as stack:
             self._client = await stack.enter_async_context(FileClient(self._config))
-            self._range_executor = ThreadPoolExecutor(_RANGE_THREAD_COUNT)
-            stack.callback(self._range_executor.shutdown, wait=False, cancel_futures=True)
+            self._bulk_executor = ThreadPoolExecutor(_RANGE_THREAD_COUNT)
+            self._priority_executor = ThreadPoolExecutor(_RANGE_THREAD_COUNT)
+            for executor in (self._bulk_executor, self._priority_executor):
+                stack.callback(executor.shutdown, wait=False, cancel_futures=True)
             runner = web.AppRunner(self.application, access_log=None, shutdown_timeout=0.5, read_bufsize=1 << 20)
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
@@ -148,8 +150,11 @@ class FileService:
             # A request that its client has cancelled has no transport.
             return b"".join(self.store.read_range(*query) for query in queries if request.transport)
 
-        body = await asyncio.get_running_loop().run_in_executor(self._range_executor, read_body)
-        if "bulk" not in request.query or (transport := request.transport) is None:
+        is_bulk = "bulk" in request.query
+        executor = self._bulk_executor if is_bulk else self._priority_executor
+        body = await asyncio.get_running_loop().run_in_executor(executor, read_body)
+        if not is_bulk or (transport := request.transport) is None:
+            self.priority_traffic.record_bytes(len(body))
             return web.Response(body=body)
         response = web.StreamResponse()
         response.content_length = len(body)

@@ -9,7 +9,7 @@ import pyarrow as pa
 from coengage.core.memory_division import EVENT_SHARE
 from coengage.live.activity_log import ActivityLog
 from coengage.live.version_size import PRIVATE_BYTES_PER_ITEM, compute_image_bytes
-from coengage.log.tail.tailer import LogChunk
+from coengage.log.tail.subscription import LogChunk
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 _COMPLETE_ACTIVITY_SHARE = 1 / 4  # Of the live memory. Beyond it, the log keeps a sample of the older activities.

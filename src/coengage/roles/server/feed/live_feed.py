@@ -9,7 +9,7 @@ from coengage.core.clock import read_clock
 from coengage.core.tasks import cancel_tasks
 from coengage.live.version_size import estimate_version_bytes
 from coengage.live.writer import LiveWriter
-from coengage.log.tail.tailer import LogChunk
+from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.attributes.updates import load_built_attributes
 from coengage.roles.server.feed.live_budget import LiveBudget
 from coengage.roles.server.feed.resources import FeedResources

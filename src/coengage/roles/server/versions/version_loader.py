@@ -13,7 +13,8 @@ from coengage.core.memory_division import MemoryDivision
 from coengage.core.slots import get_shard_slots
 from coengage.core.tasks import cancel_tasks
 from coengage.live.version_size import estimate_version_bytes
-from coengage.log.tail.tailer import LogTailer, Subscription
+from coengage.log.tail.subscription import Subscription
+from coengage.log.tail.tailer import LogTailer
 from coengage.roles.server.feed.live_feed import LiveFeed
 from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.processes.process_pool import ProcessPool
