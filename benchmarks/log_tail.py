@@ -37,9 +37,8 @@ async def measure_replay(log, label, slots, expected_count):
     seconds, cpu_seconds, loop_seconds = np.subtract([clock() for clock in clocks], start_times) / expected_count
     if sum(event_counts) != expected_count:
         raise click.ClickException(f"delivered {sum(event_counts)} events, {expected_count=}")
-    print(
-        f"{label}: {1e-6 / seconds:.1f}M events/s, {1e9 * cpu_seconds:.0f} ns of CPU, {1e9 * loop_seconds:.0f} in the loop"
-    )
+    cost = f"{1e9 * cpu_seconds:.0f} ns of CPU per event, {1e9 * loop_seconds:.0f} in the event loop"
+    print(f"{label}: {1e-6 / seconds:.1f}M events/s, {cost}")
 
 
 async def run_replays(config, event_count, shard_counts):

@@ -24,7 +24,7 @@ from coengage.evaluation.synthetic import Population
 from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.events.timestamps import get_time_ms
 
-BATCH_SIZE, RECOVERY_SECONDS, SLOW_PERIOD = 2000, 12, 0.05
+BATCH_SIZE, RECOVERY_SECONDS, SLOW_PERIOD = 2000, 8, 0.05
 POPULATION = Population(300_000)
 
 

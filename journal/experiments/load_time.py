@@ -38,7 +38,7 @@ async def measure_load(directory, gibibytes, byte_rate, is_prefetched):
     for file in files if is_prefetched else ():
         (directory / file.name).write_bytes(content)
     pacer = Pacer(lambda: 0, 3)
-    version_files = VersionFiles(DiskSpace(directory), Mock(download=download), "", list)
+    version_files = VersionFiles(DiskSpace(directory), Mock(download_file=download), "", list)
     allocator = SharedFileAllocator(pacer, 1)
     fetch_files = partial(version_files.fetch_files, Mock(common_files=[], get_serving_files=lambda _: files), 0, [])
     start_time, start_cpu = time.monotonic(), time.process_time()

@@ -28,6 +28,6 @@ def test_graph_is_held_after_the_workers_lose_the_served_sample(cluster, client)
 async def test_server_repeats_a_failed_download_of_the_sample(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "_SAMPLE_RETRY_INTERVAL", 0)
     download = AsyncMock(side_effect=[UnavailableError("timeout"), OSError("full disk"), None])
-    version_files = files.VersionFiles(DiskSpace(tmp_path), Mock(download=download), "server", list)
+    version_files = files.VersionFiles(DiskSpace(tmp_path), Mock(download_file=download), "server", list)
     await version_files.fetch_list_sample(Mock(models=Mock(list_sample=describe_file("sample", [b"data"]))), [])
     assert download.await_count == 3

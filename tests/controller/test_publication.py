@@ -4,14 +4,16 @@ import asyncio
 import os
 import shutil
 import time
-from unittest.mock import Mock
+from contextlib import closing
+from dataclasses import replace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from structlog.testing import capture_logs
 
 from coengage.cli.node_files import override_config
 from coengage.core.errors import UnavailableError
-from coengage.core.files import FileReference
+from coengage.core.files import FileReference, describe_file
 from coengage.etcd.client import Delete, EtcdClient, Put
 from coengage.live.version_size import estimate_version_bytes
 from coengage.publication import lease as version_lease
@@ -34,6 +36,10 @@ from coengage.roles.server.versions import files as version_files
 from coengage.roles.server.versions import held_versions, shard_loader
 from coengage.roles.server.versions import reconciler as version_reconciler
 from coengage.roles.server.versions.disk_space import DiskSpace
+from coengage.roles.server.versions.downloader import Downloader
+from coengage.transport.addresses import bind_port
+from coengage.transport.transfers.client import TransferClient
+from coengage.transport.transfers.protocol import PORT_OFFSET
 from tests.support.publication_cluster import PublicationCluster, cancel_task
 from tests.support.serving_files import generate_graph, write_graph
 from tests.support.waiting import wait_until, wait_until_async
@@ -162,10 +168,10 @@ async def test_swaps_and_a_rollback_succeed_on_a_disk_that_holds_one_version(clu
     def read_free_bytes(directory):
         return disk_bytes - sum(path.stat().st_size for path in directory.glob("*/**/*") if path.is_file())
 
-    async def download_file(file, path, sync):
+    async def download_file(file, path, **options):
         if file.size > read_free_bytes(server.directory):
             raise UnavailableError("no space left on device")
-        await download(file, path, sync=sync)
+        await download(file, path, **options)
 
     await cluster.store_graph("sample", shard_count=1)
     manifest, download = await read_manifest(etcd, "sample"), cluster.files.download
@@ -214,6 +220,18 @@ async def test_disconnected_server_has_no_lease_after_a_commit(cluster, etcd_con
             assert state.version == 1 and not state.has_lease() and not await isolated.reconciler.confirm()
         await wait_for_version([isolated], 2)
         await cancel_task(isolated.task)
+
+
+async def test_download_is_paced_and_leaves_a_silent_worker(cluster, tmp_path):
+    file = describe_file("large", [content := os.urandom(3_000_000)])
+    (tmp_path / "worker/large").write_bytes(content)
+    silent_port, pacer = next(cluster.ports), Mock(wait_for_bytes=AsyncMock())
+    addresses = f"127.0.0.1:{silent_port}", cluster.worker_config.node.address
+    with bind_port("127.0.0.1", silent_port + PORT_OFFSET), closing(TransferClient(cluster.config, 600)) as transfers:
+        downloader = Downloader(cluster.files, transfers, pacer)
+        await downloader.download_file(replace(file, addresses=addresses), tmp_path / "copy", addresses)
+    assert (tmp_path / "copy").read_bytes() == content
+    assert sum(call.args[0] for call in pacer.wait_for_bytes.await_args_list) == len(content)
 
 
 async def test_server_retries_failed_downloads_until_one_succeeds(cluster, tmp_path):

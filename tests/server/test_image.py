@@ -24,13 +24,13 @@ def open_image(tmp_path):
     """A file that is not on the disk is downloaded from `sources`, by name."""
     pacer, sources = Pacer(lambda: 0, process_count=1), {}
 
-    async def download(file, path, sync):
+    async def download(file, path, addresses):
         path.write_bytes(await sources[file.name]())
 
     def open_files(files, **file_sources):
         sources.update(file_sources)
         manifest = Mock(common_files=[], get_serving_files=lambda _: files)
-        version_files = VersionFiles(DiskSpace(tmp_path), Mock(download=download), "", list)
+        version_files = VersionFiles(DiskSpace(tmp_path), Mock(download_file=download), "", list)
         allocator = SharedFileAllocator(pacer, refresh_interval=3600)
         return create_image(files, partial(version_files.fetch_files, manifest, 0, []), pacer, allocator)
 

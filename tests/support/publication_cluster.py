@@ -7,7 +7,7 @@ import time
 from dataclasses import replace
 from functools import partial
 
-from coengage.config.cluster import NodeConfig
+from coengage.config.cluster import PORTS_PER_NODE, NodeConfig
 from coengage.core.memory_division import divide_memory
 from coengage.etcd.membership import Registration
 from coengage.index.shard_files import ShardFiles
@@ -22,6 +22,7 @@ from coengage.roles.server.versions.state import SharedServingState
 from coengage.transport.cluster_clock import ClockService, ClusterClock
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
+from coengage.transport.transfers.service import TransferService
 from tests.support.publication_simulation import create_graph
 from tests.support.serving_files import generate_graph, write_graph
 
@@ -86,12 +87,13 @@ class PublicationCluster(contextlib.AsyncExitStack):
         super().__init__()
         self.config, self.etcd, self.directory = config, etcd, directory
         self.clock_service = ClockService()
-        self.ports = itertools.count(first_port)
+        self.ports = itertools.count(first_port, PORTS_PER_NODE)
         self.worker_config = create_node_config(config, directory, "worker", next(self.ports))
 
     async def __aenter__(self):
         self.files = await self.enter_async_context(FileClient(self.config))
-        await self.enter_async_context(FileService(self.worker_config, self.directory / "worker"))
+        worker = await self.enter_async_context(FileService(self.worker_config, self.directory / "worker"))
+        await self.enter_async_context(TransferService(self.worker_config, worker.store))
         storage_port = int(self.config.cluster.storage_nodes[0].rpartition(":")[2])
         storage_config = create_node_config(self.config, self.directory, "storage", storage_port)
         storage_service = FileService(storage_config, self.directory / "storage")

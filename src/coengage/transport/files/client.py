@@ -8,7 +8,7 @@ import io
 import socket
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeAlias, TypeVar
 
@@ -28,6 +28,7 @@ from coengage.transport.peer_session import create_peer_session
 Result = TypeVar("Result")
 # Returns one result for each of the given request indexes, from one address.
 _Fetch: TypeAlias = Callable[[str, list[int], Progress], Awaitable[list[Result]]]
+_Download: TypeAlias = Callable[[Progress], Awaitable[None]]
 _Pace: TypeAlias = Callable[[int], Awaitable[None]]
 
 _MAX_INLINE_BYTES = 1 << 20  # aiohttp expects larger request bodies as streams.
@@ -36,7 +37,7 @@ _DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO)
 _SLOW_PEER_SECONDS = 5.0  # How long a slow or failed peer is tried last.
 _MIN_BYTES_PER_SECOND = 5e6  # Extends the timeout of requests that are silent while the peer processes a whole file.
 # Linux would grow the buffer to tens of MB, and a paced file would then arrive as one burst ahead of the requests.
-_PACED_RECEIVE_BUFFER = socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10
+PACED_RECEIVE_BUFFER = socket.SOL_SOCKET, socket.SO_RCVBUF, 256 << 10
 
 
 class CopyError(PeerError):
@@ -151,13 +152,18 @@ class FileClient:
 
         return (await self._fetch_all([file], fetch))[0]
 
-    async def download(self, file: FileReference, path: Path, *, sync: bool) -> None:
-        """Replace `path` with a verified copy of `file`."""
+    async def download(
+        self, file: FileReference, path: Path, *, sync: bool, other_routes: Mapping[str, _Download] = {}
+    ) -> None:
+        """Replace `path` with a verified copy of `file`. `other_routes` replace the file services of some addresses."""
 
         async def fetch(address: str, _: list[int], progress: Progress) -> list[None]:
+            if address in other_routes:
+                await other_routes[address](progress)
+                return [None]
             async with self._request("GET", address, f"files/{file.name}") as response:
                 if self._pace_download and response.connection and (transport := response.connection.transport):
-                    transport.get_extra_info("socket").setsockopt(*_PACED_RECEIVE_BUFFER)
+                    transport.get_extra_info("socket").setsockopt(*PACED_RECEIVE_BUFFER)
                 chunks = self._track_chunks(response, progress, self._pace_download)
                 try:
                     await receive_file(chunks, file, path, sync=sync)
@@ -167,7 +173,7 @@ class FileClient:
                     raise PeerError(f"{self._own_address} cannot write {file.name}: {error.strerror}") from error
             return [None]
 
-        await self._fetch_all([file], fetch)
+        await self._fetch_all([file], fetch, _BULK_HEDGE_DELAY if other_routes else None)
 
     async def read_ranges(
         self,

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,7 +14,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, write_atomically
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
-from coengage.transport.files.client import CopyError
+from coengage.transport.files.client import PACED_RECEIVE_BUFFER, CopyError
 from coengage.transport.files.store import RowQuery, verify_chunks
 from coengage.transport.hedging import PeerError
 from coengage.transport.peer_transport import PeerTransport
@@ -66,8 +66,9 @@ def _send_request(connection: Connection, request: Request, chunks: Sequence[Buf
 
 
 class TransferClient:
-    def __init__(self, config: Config, timeout: float = 10.0) -> None:
+    def __init__(self, config: Config, timeout: float = 10.0, *, is_paced: bool = False) -> None:
         """A request fails after `timeout` seconds without progress."""
+        self._is_paced = is_paced
         self._transport, self._timeout = PeerTransport(config), timeout
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "transfer-client")
         self._idle_connections: dict[str, list[Connection]] = defaultdict(list)
@@ -85,12 +86,21 @@ class TransferClient:
 
         return await self._run_request(address, meter, receive_rows)
 
-    async def download_file(self, address: str, meter: Meter, file: FileReference, path: Path) -> None:
-        """Replace `path` with a verified copy of `file`."""
+    async def download_file(
+        self,
+        address: str,
+        meter: Meter,
+        file: FileReference,
+        path: Path,
+        *,
+        sync: bool = False,
+        track_blocks: Callable[[Iterable[memoryview]], Iterable[memoryview]] = iter,
+    ) -> None:
+        """Replace `path` with a verified copy of `file`. Its blocks pass through `track_blocks`, in a thread."""
 
         def receive_file(connection: Connection) -> None:
             blocks = connection.receive_blocks(_send_request(connection, ReadFile(file.name)))
-            write_atomically(path, verify_chunks(blocks, file), sync=False)
+            write_atomically(path, verify_chunks(track_blocks(blocks), file), sync=sync)
 
         await self._run_request(address, meter, receive_file)
 
@@ -113,9 +123,10 @@ class TransferClient:
                     raise
                 except OSError:  # The peer may have restarted, or closed the idle connection.
                     continue
-            return await self._run_in_thread(
-                address, Connection(socket.socket(), self._timeout), meter, connect_and_run
-            )
+            tcp_socket = socket.socket()
+            if self._is_paced:
+                tcp_socket.setsockopt(*PACED_RECEIVE_BUFFER)
+            return await self._run_in_thread(address, Connection(tcp_socket, self._timeout), meter, connect_and_run)
         except (CopyError, CorruptFileError) as error:
             raise CopyError(f"worker {address}: {error}") from error
         except OSError as error:

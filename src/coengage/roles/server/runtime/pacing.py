@@ -10,14 +10,14 @@ from collections.abc import Callable
 from coengage.core.resources import read_core_count
 
 BUSY_RESPONSE_RATE = 1000.0  # Per second. Below this rate, background work runs at full speed.
-BYTES_PER_CORE_SECOND = 15e6  # Of downloads.
+BYTES_PER_CORE_SECOND = 30e6  # Of downloads.
 _MAX_THREAD_COUNT = 16  # Half of the largest default executor, which other work needs too.
 _SAMPLE_INTERVAL = 0.25
 _BURST_SECONDS = 0.01
 
 
 def count_load_threads(core_count: int, process_count: int, is_busy: bool) -> int:
-    return min(max(core_count // 4, 1), process_count) if is_busy else min(core_count, _MAX_THREAD_COUNT)
+    return min(max(core_count // 3, 1), process_count) if is_busy else min(core_count, _MAX_THREAD_COUNT)
 
 
 class Pacer:

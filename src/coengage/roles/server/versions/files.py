@@ -6,7 +6,6 @@ import random
 import shutil
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
@@ -22,8 +21,8 @@ from coengage.index.shard_files import map_files
 from coengage.publication.store import decode_record, encode_record
 from coengage.roles.server.versions.disk_space import DiskSpace
 from coengage.roles.server.versions.download_plan import choose_relays
+from coengage.roles.server.versions.downloader import Downloader
 from coengage.roles.server.versions.image import CheckFile
-from coengage.transport.files.client import FileClient
 
 CONCURRENT_DOWNLOADS = 8
 _CONCURRENT_COPIES = 32  # Files that are being downloaded or copied, or wait for either.
@@ -44,12 +43,12 @@ async def _has_size(path: Path, file: FileReference) -> bool:
 
 class VersionFiles:
     def __init__(
-        self, disk: DiskSpace, client: FileClient, own_address: str, list_servers: Callable[[], list[str]]
+        self, disk: DiskSpace, downloader: Downloader, own_address: str, list_servers: Callable[[], list[str]]
     ) -> None:
         self._own_address, self._list_servers = own_address, list_servers
         self._disk = disk
         self.directory = directory = disk.directory
-        self._client = client
+        self._downloader = downloader
         self._cut_times_path = directory / "cut-times.json"
         self._boot_id = read_boot_id()
         directory.mkdir(parents=True, exist_ok=True)
@@ -73,7 +72,7 @@ class VersionFiles:
                 holders = sorted(random.sample(file.addresses, len(file.addresses)), key=pending_counts.__getitem__)
                 holders = [relays[file.name], *holders] if file.name in relays else holders
                 pending_counts.update(holders[:1])
-                await self._client.download(replace(file, addresses=(*holders, *peers)), path, sync=True)
+                await self._downloader.download_file(file, path, [*holders, *peers])
                 pending_counts.subtract(holders[:1])
 
         async def fetch_file(file: FileReference) -> None:
@@ -95,7 +94,7 @@ class VersionFiles:
             with contextlib.suppress(CoengageError, OSError):
                 async with get_path_lock(path := self.directory / file.name):
                     if not await verify_file(path, file):
-                        await self._client.download(replace(file, addresses=(*file.addresses, *peers)), path, sync=True)
+                        await self._downloader.download_file(file, path, [*file.addresses, *peers])
                 return
             await asyncio.sleep(_SAMPLE_RETRY_INTERVAL)
 

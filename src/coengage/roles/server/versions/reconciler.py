@@ -24,6 +24,7 @@ from coengage.publication.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotRea
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.disk_space import DiskSpace
+from coengage.roles.server.versions.downloader import Downloader
 from coengage.roles.server.versions.files import VersionFiles
 from coengage.roles.server.versions.held_versions import HeldVersions, VersionHost
 from coengage.roles.server.versions.prefetch import Prefetcher
@@ -31,6 +32,7 @@ from coengage.roles.server.versions.shard_loader import ShardLoader
 from coengage.roles.server.versions.state import ServingState, SharedServingState
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
+from coengage.transport.transfers.client import TransferClient
 
 CONFIRM_TIMEOUT = 1.5  # Allows for one unresponsive etcd member.
 SWITCH_REPORT_INTERVAL = 0.5  # During a switch, the reports are read this rarely, because requests wait for each read.
@@ -56,7 +58,9 @@ class VersionReconciler:
         self._shared = shared
         self._pacer = pacer
         disk = DiskSpace(directory, config.node.reserved_disk_mib << 20)
-        self._files = VersionFiles(disk, files, config.node.address, self._list_servers)
+        self._transfers = TransferClient(config, is_paced=True)
+        downloader = Downloader(files, self._transfers, pacer)
+        self._files = VersionFiles(disk, downloader, config.node.address, self._list_servers)
         self._loader = ShardLoader(
             self._files, pacer, allocator, host.release_live_state, config.serving.standby_duration
         )
@@ -84,6 +88,7 @@ class VersionReconciler:
                 await self._poll_snapshots()
         finally:
             self._shared.write(ServingState())
+            self._transfers.close()
             await self._loader.release_standby()
 
     async def confirm(self) -> bool:
