@@ -8,7 +8,7 @@ import pytest
 
 from coengage.build.executor import RowFiles
 from coengage.build.executors.file_exchange import UnreadableFileError
-from coengage.build.executors.remote_store import RemoteStore, compute_cache_limit
+from coengage.build.executors.remote_store import RemoteStore
 from coengage.build.executors.transfer_queue import TransferQueue
 from coengage.config import parse_config
 from coengage.core.errors import UnavailableError
@@ -38,35 +38,6 @@ def silent_address(first_port):
 async def read_second_row(store, file):
     rows = await asyncio.to_thread(store.read_rows, RowFiles([file]), np.array([1]), np.array([1]))
     return copy_rows(rows).get_row(0)
-
-
-@pytest.mark.parametrize("missing_bytes", [0, 1])
-async def test_row_files_are_cached_only_within_the_limit(tmp_path, holder, missing_bytes):
-    address, disk = holder
-    file = write_row_file([disk], "rows", ROWS, [address])
-    async with open_exchange(tmp_path / "reader", [address], cache_limit=file.size - missing_bytes) as exchange:
-        store = RemoteStore(exchange, "build")
-        await asyncio.to_thread(store.cache_files, [file])
-        disk.delete([file.name])
-        if missing_bytes:
-            with pytest.raises(UnreadableFileError):
-                await read_second_row(store, file)
-        else:
-            assert await read_second_row(store, file) == b"second"
-            await asyncio.to_thread(store.cache_files, [file])  # A second download would fail.
-            assert store.network_bytes == file.size
-
-
-def test_cache_gets_only_the_memory_that_tasks_leave():
-    limits = [compute_cache_limit(16 << 30, 4, task_memory << 30) for task_memory in (1, 2, 4, 8)]
-    assert 12 << 30 > limits[0] > limits[1] > 4 << 30 > limits[2] > limits[3] == 0
-
-
-async def test_worker_caches_the_files_that_fit(tmp_path, holder):
-    files = [write_row_file([holder[1]], f"rows/{index}", ROWS, [holder[0]]) for index in range(5)]
-    async with open_exchange(tmp_path / "reader", [holder[0]], cache_limit=4 * files[0].size - 1) as exchange:
-        await asyncio.to_thread(RemoteStore(exchange, "build").cache_files, files)
-    assert len(exchange.cached_names) == 3 and exchange.disk.list_files().keys() == exchange.cached_names
 
 
 async def test_rows_of_interleaved_local_and_remote_files_keep_their_order(tmp_path, holder):
@@ -106,7 +77,7 @@ async def test_result_names_the_second_copies(tmp_path, holder, silent_address):
     async with open_exchange(tmp_path / "own", [silent_address, address], OWN_ADDRESS) as exchange:
         store = RemoteStore(exchange, "build")
         files = [await asyncio.to_thread(store.write_arrays, f"numbers/{index}", ARRAYS) for index in range(8)]
-        result = pickle.loads(await asyncio.to_thread(store.pickle_result, {"files": files}))
+        result = pickle.loads(await asyncio.to_thread(store.pickle_value, {"files": files}))
     assert result["files"] == [replace(file, addresses=(OWN_ADDRESS, address)) for file in files]
     assert list(store.files.values()) == result["files"] and disk.list_files() == exchange.disk.list_files()
 
@@ -116,7 +87,7 @@ async def test_file_keeps_one_copy_once_the_only_peer_is_unresponsive(tmp_path, 
         store = RemoteStore(exchange, "build")
         file = await asyncio.to_thread(store.write_arrays, "number", ARRAYS)
         asyncio.get_running_loop().call_later(0.1, exchange.set_peers, [], [])
-        assert pickle.loads(await asyncio.to_thread(store.pickle_result, file)).addresses == (OWN_ADDRESS,)
+        assert pickle.loads(await asyncio.to_thread(store.pickle_value, file)).addresses == (OWN_ADDRESS,)
 
 
 async def test_cancellation_ends_a_pending_transfer(tmp_path, silent_address):

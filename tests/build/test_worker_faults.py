@@ -61,11 +61,6 @@ def expected_checksums(cluster, tmp_path_factory):
     return get_checksums(build_locally(read_event_table(EVENTS), cluster.config, tmp_path_factory.mktemp("local")))
 
 
-def test_segments_are_broadcast_to_few_workers(cluster):
-    stages = {stage["name"]: stage for stage in cluster.run_command("status")["build"]["stages"]}
-    assert stages["broadcast"]["finished_count"] == 3
-
-
 def test_export_command_reads_the_workers_files_and_overwrites_nothing(cluster, tmp_path):
     arguments = "export", "--output-directory", tmp_path, "--table", "codes"
     directory = cluster.run_command(*arguments)["tables"]["codes"]

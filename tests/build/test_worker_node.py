@@ -13,5 +13,5 @@ async def test_connecting_to_an_exited_scheduler_ends_when_it_is_replaced(tmp_pa
     keys = [SimpleNamespace(value=f"tcp://127.0.0.1:{first_port + offset}".encode()) for offset in (10, 11)]
     for _ in range(2):  # The second worker needs the first one's port.
         etcd = SimpleNamespace(get=mock.AsyncMock(side_effect=keys))
-        await asyncio.wait_for(worker_node._serve_scheduler(config, etcd, mock.Mock(), mock.Mock(), AttemptCache()), 60)
+        await asyncio.wait_for(worker_node._serve_scheduler(config, etcd, mock.Mock(), {}, AttemptCache()), 60)
         assert etcd.get.await_count == 2

@@ -8,9 +8,7 @@ import pytest
 
 from coengage.build.executors.connectivity import select_isolated_workers
 from coengage.build.executors.dask_executor import DaskExecutor, FilesLostError
-from coengage.build.executors.dask_scheduler import start_scheduler
 from coengage.etcd.membership import Registration
-from coengage.roles.worker import node
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.service import FileService
 from coengage.transport.hedging import PeerError
@@ -18,6 +16,7 @@ from coengage.transport.peer_transport import PeerTransport
 from coengage.transport.transfers import client as transfer_client
 from coengage.transport.transfers.protocol import PORT_OFFSET
 from tests.support.publication_cluster import cancel_task, create_node_config
+from tests.support.workers import start_workers
 
 
 @pytest.mark.parametrize(
@@ -91,21 +90,12 @@ async def test_restart_uses_one_side_until_the_partition_ends(etcd_config, etcd,
     monkeypatch.setattr(FileClient, "_request", send_request)
     monkeypatch.setattr(transfer_client.Connection, "connect", connect_transfer)
     monkeypatch.setattr(transfer_client, "PeerTransport", create_transport)
-    monkeypatch.setattr(node, "_configure_allocators", lambda _: None)
-    monkeypatch.setattr(node.gc, "freeze", lambda: None)
-    monkeypatch.setattr(node.LogCut, "process_config", None)
     async with contextlib.AsyncExitStack() as stack, asyncio.timeout(200):
-        files = await stack.enter_async_context(FileClient(controller))
-        scheduler = await stack.enter_async_context(start_scheduler(controller, etcd, files))
+        scheduler, _ = await start_workers(stack, controller, workers, etcd, monkeypatch)
         await stack.enter_async_context(FileService(server, tmp_path / "server"))
         registration = Registration(etcd, server, "server")
         stack.push_async_callback(cancel_task, asyncio.create_task(registration.run()))
         await registration.is_registered.wait()
-        for worker in workers:
-            worker.node.data_directory.mkdir()
-            stack.push_async_callback(cancel_task, asyncio.create_task(node.run_node(worker)))
-        while len(scheduler.get_responsive_workers()) < 2:
-            await asyncio.sleep(0.1)
         with pytest.raises(FilesLostError):
             await run_build("first")
         assert await run_build("second") == [3] and scheduler.isolated_workers == {faulty_worker}

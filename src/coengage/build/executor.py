@@ -5,6 +5,9 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Protocol, TypeVar
 
+import numpy as np
+from numpy.typing import NDArray
+
 from coengage.core.array_file import Arrays, encode_arrays
 from coengage.core.files import FileReference, describe_file
 from coengage.core.row_ranges import RowRanges
@@ -13,6 +16,7 @@ from coengage.graph.sorting import Integers
 
 Inputs = TypeVar("Inputs")
 Result = TypeVar("Result")
+RowFetcher = Callable[[NDArray[np.int64]], RowRanges]  # Receives sorted, distinct row numbers.
 
 
 def encode_output(build_id: str, name: str, arrays: Arrays) -> tuple[FileReference, list[Buffer]]:
@@ -47,8 +51,11 @@ class Store(Protocol):
     def read_rows(self, table: RowFiles, row_counts: Integers, rows: Integers) -> RowRanges:
         """Fetch `rows` concurrently, and return them in order. The next `row_counts[i]` are in file `i`."""
 
+    def cache_rows(self, table: RowFiles, row_count: int, fetch_rows: RowFetcher) -> RowFetcher:
+        """Return a replacement for `fetch_rows`, with which a worker's tasks share the rows of `table`."""
+
     def delete_files(self, files: Sequence[FileReference]) -> None:
-        """Free the space of files that no later task reads."""
+        """Free the space of files that no later task reads, not even one that executors/lineage.py repeats."""
 
 
 class Executor(Protocol):
@@ -70,6 +77,3 @@ class Executor(Protocol):
         A task is a deterministic module-level function, and may run several times. `inputs` and
         the results are small and picklable. Without `speculate`, only a task whose attempt or worker fails runs again.
         """
-
-    def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
-        """Copy the row files that fit to every worker, if that moves fewer bytes than the coming reads would."""

@@ -105,8 +105,6 @@ def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[Gr
     task_count, delete_files = plan.partition_count, executor.store.delete_files
     samples = executor.run_stage("sample", sample_partition, inputs, task_count)
     segments = [sample.segments for sample in samples]
-    reads_per_row = sum(sample.referenced_bytes for sample in samples) / sum(file.size for file in segments)
-    executor.broadcast_files(segments, reads_per_row)
     item_inputs = ItemJoinInputs(plan, [result.nodes for result in indexes], samples)
     item_joins = executor.run_stage("item-edges", join_items, item_inputs, task_count)
     shuffles = [sample.engagements for sample in samples] + [result.features for result in indexes]

@@ -1,6 +1,7 @@
-"""Runs build stages on Dask workers, with retries and speculative duplicates."""
+"""Runs build stages on Dask workers, with retries, speculative duplicates, and the recomputation of lost files."""
 
 import asyncio
+import itertools
 import pickle
 import statistics
 import time
@@ -17,13 +18,13 @@ from coengage.build.executors.dask_scheduler import POLL_INTERVAL, AttemptTask, 
 from coengage.build.executors.dask_settings import SPARE_THREAD_COUNT
 from coengage.build.executors.dask_task import TaskOutcome
 from coengage.build.executors.file_exchange import UnreadableFileError
-from coengage.build.executors.remote_store import COPY_COUNT, RemoteStore
+from coengage.build.executors.lineage import Lineage, StageCall, find_slow_holders, has_single_copy
+from coengage.build.executors.remote_store import RemoteStore
 from coengage.build.executors.speculation import Attempt, Quarantine, plan_attempts
 from coengage.core.files import FileReference
 from coengage.publication.progress import BuildError, StageProgress
 
 _MAX_TASK_FAILURES = 5
-_MIN_BROADCAST_GAIN = 1.3  # In bytes. Unlike row reads, a broadcast does not overlap with computation.
 _NO_WORKER_TIMEOUT = 60.0
 # The wait for a holder of a file to return is a share of the build's time so far, which a restart would repeat.
 _HOLDER_TIMEOUT_SHARE = 0.25
@@ -33,14 +34,18 @@ logger = structlog.get_logger(__name__)
 
 
 class FilesLostError(BuildError):
-    """All copies of a file are lost. The inputs of its task may be deleted, so all stages must run again."""
+    """All copies of a file are lost, and its task can't be repeated. So all stages must run again."""
 
 
 @dataclass
 class _StageRun:
+    call: StageCall
+    indexes: set[int]
     stage: Stage
     progress: StageProgress
     speculate: bool
+    recomputation_count: int  # The executor's, when `stage` was pickled.
+    is_recomputation: bool = False
     outcomes: dict[int, TaskOutcome] = field(default_factory=dict)
     used_workers: dict[int, str] = field(default_factory=dict)  # Of the attempts in `outcomes`.
     durations: list[float] = field(default_factory=list)  # Of the attempts in `outcomes`, dispatch included.
@@ -75,6 +80,8 @@ class DaskExecutor:
         self._penalties: Counter[str] = Counter()  # Consecutive failed or overtaken attempts.
         self._covering_workers: set[str] = set()  # Every file in `store.files` has a holder among them.
         self._cached_attempts: CachedAttempts | None = None
+        self._lineage, self._call_numbers = Lineage(self.store.files), itertools.count()
+        self._recomputation_lock, self._recomputation_count = asyncio.Lock(), 0
 
     def enable_resumption(self, cached_attempts: CachedAttempts) -> None:
         """Have the workers cache all attempts, and use the `cached_attempts` of an earlier executor of this build."""
@@ -103,41 +110,100 @@ class DaskExecutor:
         speculate: bool = True,
     ) -> list[Result]:
         digest = None if self._cached_attempts is None else compute_digest((self.store.build_id, name, task, inputs))
-        stage = Stage(self.store.build_id, zlib.compress(pickle.dumps((task, inputs)), level=1), digest)
-        run = _StageRun(stage, StageProgress(name, task_count, time.time()), speculate)
+        call, count = StageCall(next(self._call_numbers), name, task, inputs, task_count), self._recomputation_count
+        progress = StageProgress(name, task_count, time.time())
+        run = _StageRun(call, set(range(task_count)), self._create_stage(call, digest), progress, speculate, count)
         asyncio.run_coroutine_threadsafe(self._run_stage(run), self.store.exchange.loop).result()
         return [pickle.loads(run.outcomes[index].pickled_result) for index in range(task_count)]
 
-    def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
-        if should_broadcast(len(self._home_workers), reads_per_row):
-            self.run_stage("broadcast", _cache_files, files, len(self._home_workers))
+    def _create_stage(self, call: StageCall, digest: str | None) -> Stage:
+        content = zlib.compress(self.store.pickle_value((call.task, call.inputs)), level=1)
+        return Stage(self.store.build_id, content, digest, self._lineage.avoided_holders)
 
     async def _run_stage(self, run: _StageRun) -> None:
         self._on_progress(run.progress)
         try:
             self._resume_attempts(run)
-            free_threads = await self._wait_for_holders(run.progress.name)
-            while len(run.outcomes) < run.progress.task_count:
-                self._start_attempts(run, free_threads)
-                tasks = {*run.running, *self._scheduler.attempts}
-                await asyncio.wait(tasks, timeout=POLL_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
-                finished_count = len(run.outcomes)
-                for task in [task for task in run.running if task.done()]:
-                    attempt, outcome = run.running.pop(task), task.result()
-                    if isinstance(outcome, TaskOutcome):
-                        self._record_outcome(run, attempt, outcome)
-                    elif attempt.index not in run.outcomes:
-                        self._record_failure(run, attempt, outcome)
-                if len(run.outcomes) > finished_count:
-                    resumed_count = len(run.resumed_workers.items() & run.used_workers.items())
-                    self.resumed_shares[run.progress.name] = resumed_count / run.progress.task_count
-                    seconds = time.monotonic() - run.start_time
-                    self._on_progress(_summarize_stage(run.progress, run.outcomes.values(), seconds))
-                free_threads = await self._wait_for_holders(run.progress.name)
-            if run.stage.digest:
-                self._scheduler.discard_duplicates(run.stage, run.used_workers)
+            free_threads = await self._wait_for_holders(run)
+            while len(run.outcomes) < len(run.indexes) and not self._is_obsolete(run):
+                if run.recomputation_count < self._recomputation_count:
+                    await self._restart_attempts(run)
+                else:
+                    self._start_attempts(run, free_threads)
+                    tasks = {*run.running, *self._scheduler.attempts}
+                    await asyncio.wait(tasks, timeout=POLL_INTERVAL, return_when=asyncio.FIRST_COMPLETED)
+                    self._collect_attempts(run)
+                free_threads = await self._wait_for_holders(run)
+            self._cancel_attempts(run)
         finally:
             self._scheduler.remove_stage(run.stage)
+
+    def _collect_attempts(self, run: _StageRun) -> None:
+        finished_count = len(run.outcomes)
+        for task in [task for task in run.running if task.done()]:
+            attempt, outcome = run.running.pop(task), task.result()
+            if isinstance(outcome, TaskOutcome):
+                self._record_outcome(run, attempt, outcome)
+            elif attempt.index not in run.outcomes:
+                self._record_failure(run, attempt, outcome)
+        if len(run.outcomes) > finished_count:
+            resumed_count = len(run.resumed_workers.items() & run.used_workers.items())
+            self.resumed_shares[run.progress.name] = resumed_count / run.progress.task_count
+            self._on_progress(_summarize_stage(run.progress, run.outcomes.values(), time.monotonic() - run.start_time))
+
+    def _cancel_attempts(self, run: _StageRun) -> None:
+        if run.stage.digest:
+            self._scheduler.discard_duplicates(run.stage, run.used_workers)
+        self._scheduler.remove_stage(run.stage)
+
+    async def _restart_attempts(self, run: _StageRun) -> None:
+        """Give the workers the addresses of recomputed files. Failures so far may be due to their former holder."""
+        run.running = {
+            task: attempt
+            for task, attempt in run.running.items()
+            if task.done() and isinstance(task.result(), TaskOutcome)
+        }
+        self._collect_attempts(run)
+        self._cancel_attempts(run)
+        run.failures.clear()
+        self._penalties.clear()
+        run.recomputation_count = self._recomputation_count
+        run.stage = await asyncio.to_thread(self._create_stage, run.call, run.stage.digest)
+
+    def _get_avoided_holders(self) -> set[str]:
+        """Return none if no other worker could recompute their files."""
+        holders = self._lineage.avoided_holders
+        return set() if holders.issuperset(self._scheduler.get_free_threads()) else holders
+
+    def _find_lost_outputs(self) -> tuple[StageCall, dict[str, int]] | None:
+        workers, get_metric = self._scheduler.get_responsive_workers().keys(), self._scheduler.get_metric
+        slow_holders = find_slow_holders(get_metric("blocking_peers").values(), get_metric("service_rates"))
+        self._lineage.avoid_holders(slow_holders, workers)
+        return self._lineage.find_lost_outputs(workers - self._get_avoided_holders())
+
+    def _is_obsolete(self, run: _StageRun) -> bool:
+        """Return whether `run` recomputes files that are available or deleted, or whose task has lost an input."""
+        return run.is_recomputation and not ((lost := self._find_lost_outputs()) and lost[0] is run.call)
+
+    async def _recompute_files(self) -> None:
+        """Repeat the tasks of lost files, stage by stage. Meanwhile, other stages start no attempt."""
+        async with self._recomputation_lock:
+            while lost := self._find_lost_outputs():
+                (call, indexes_by_name), indexes = lost, set(lost[1].values())
+                logger.warning("recomputing the files of slow or lost workers", stage=call.name, tasks=len(indexes))
+                progress = StageProgress(f"{call.name}-again", len(indexes), time.time())
+                stage = await asyncio.to_thread(self._create_stage, call, None)
+                run = _StageRun(call, indexes, stage, progress, True, self._recomputation_count, is_recomputation=True)
+                await self._run_stage(run)
+                self._recomputation_count += bool(run.outcomes)
+                # A file that was rounded differently, such as on another CPU, has another name and is no substitute.
+                self._lineage.remove_outputs(
+                    {
+                        name
+                        for name, index in indexes_by_name.items()
+                        if index in run.outcomes and name not in run.outcomes[index].files
+                    }
+                )
 
     def _resume_attempts(self, run: _StageRun) -> None:
         if self._cached_attempts and run.stage.digest and not self._is_closed:
@@ -147,11 +213,13 @@ class DaskExecutor:
                     attempt, run.resumed_workers[index] = Attempt(index, worker, time.monotonic()), worker
                     run.running[self._scheduler.start_attempt(attempt, run.stage)] = attempt
 
-    async def _wait_for_holders(self, stage: str) -> dict[str, int]:
-        """Return the free threads by usable worker, once there is one and every file is on a responsive worker."""
-        start_time = time.monotonic()
+    async def _wait_for_holders(self, run: _StageRun) -> dict[str, int]:
+        """Return the free threads by usable worker, once there is one and the inputs are on responsive workers."""
+        start_time, stage = time.monotonic(), run.call.name
         holder_timeout = max(_HOLDER_TIMEOUT_SHARE * (start_time - self._start_time), _MIN_HOLDER_TIMEOUT)
         while not self._is_closed:
+            if not run.is_recomputation:
+                await self._recompute_files()
             free_threads, seconds = self._scheduler.get_free_threads(), time.monotonic() - start_time
             if file := self._find_lost_file(set(self._scheduler.get_responsive_workers())):
                 if seconds > min(holder_timeout, _NO_WORKER_TIMEOUT):
@@ -164,11 +232,12 @@ class DaskExecutor:
         raise BuildError(stage, "the build was cancelled")
 
     def _find_lost_file(self, workers: set[str]) -> FileReference | None:
+        """Leave out the files that can be recomputed."""
         if not workers >= self._covering_workers:
-            for file in self.store.files.copy().values():  # The build's threads delete files concurrently.
-                if workers.isdisjoint(file.addresses):
-                    return file
-            self._covering_workers = workers
+            files = self.store.files.copy().values()  # The build's threads delete files concurrently.
+            if not (lost_files := [file for file in files if workers.isdisjoint(file.addresses)]):
+                self._covering_workers = workers
+            return next(itertools.filterfalse(self._lineage.can_recompute, lost_files), None)
         return None
 
     def _start_attempts(self, run: _StageRun, free_threads: Mapping[str, int]) -> None:
@@ -179,11 +248,15 @@ class DaskExecutor:
             logger.info("avoiding slow or unresponsive workers", stage=run.progress.name, workers=sorted(excluded))
         self._scheduler.announce_peers(healthy)
         self._home_workers = self._home_workers or sorted(free_threads)
+        if run.is_recomputation:
+            avoided = self._get_avoided_holders()
+            free_threads = {worker: count for worker, count in free_threads.items() if worker not in avoided}
+            healthy = [worker for worker in healthy if worker not in avoided] or list(free_threads)
         usable_threads = run.get_usable_threads(free_threads, healthy)
-        task_count, worker_count = run.progress.task_count, len(self._home_workers)
+        task_count, worker_count = run.call.task_count, len(self._home_workers)
         # Ranges of tasks share a home, so that a task that covers adjacent partitions runs where their files are.
         homes = [self._home_workers[index * worker_count // task_count] for index in range(task_count)]
-        indexes = set(range(task_count)) - run.outcomes.keys()
+        indexes = run.indexes - run.outcomes.keys()
         if not run.speculate:  # Missed heartbeats cause no duplicate either, because a task may hold the GIL.
             indexes -= {attempt.index for attempt in running}
         # Quarantined workers get the tasks that still wait, so that they can show that they have recovered.
@@ -212,7 +285,11 @@ class DaskExecutor:
             return
         run.durations.append(max(now - attempt.started_at, outcome.seconds))  # A cached attempt began earlier.
         run.used_workers[attempt.index] = attempt.worker
-        self.store.files.update(outcome.files)
+        if run.is_recomputation:
+            self._add_recomputed_files(outcome.files.values())
+        else:
+            self.store.files.update(outcome.files)
+        self._lineage.add_outputs(run.call, attempt.index, outcome.files.values())
         self._covering_workers.add(attempt.worker)
         del self._penalties[attempt.worker]
         for other in run.running.values():
@@ -220,24 +297,25 @@ class DaskExecutor:
                 self._penalties[other.worker] += 1
                 self._quarantine.observe_overtaking(other, run.durations, now)
 
+    def _add_recomputed_files(self, files: Collection[FileReference]) -> None:
+        """The former holder remains an alternative. The manifest keeps the first addresses of the other files."""
+        for file in filter(has_single_copy, files):
+            if former := self.store.files.get(file.name):
+                addresses = tuple(dict.fromkeys(file.addresses + former.addresses))
+                self.store.files[file.name] = replace(file, addresses=addresses)
+        self.store.delete_files([file for file in files if file.name not in self.store.files])
+
     def _record_failure(self, run: _StageRun, attempt: Attempt, error: Exception) -> None:
-        stage = run.progress.name
+        stage = run.call.name
         logger.warning("task failed", stage=stage, index=attempt.index, worker=attempt.worker, exc_info=error)
         run.failures.append(attempt)
-        self._scheduler.has_failed_read |= isinstance(error, UnreadableFileError)
+        if isinstance(error, UnreadableFileError):
+            self._scheduler.has_failed_read = True
+            self._lineage.record_failed_read(attempt.worker, error.holders)
         self._penalties[attempt.worker] += 1
         if sum(failure.index == attempt.index for failure in run.failures) >= _MAX_TASK_FAILURES:
             error_type = FilesLostError if isinstance(error, UnreadableFileError) else BuildError
             raise error_type(stage, f"task {attempt.index}: {type(error).__name__}: {error}") from error
-
-
-def should_broadcast(worker_count: int, reads_per_row: float) -> bool:
-    return COPY_COUNT < worker_count < reads_per_row / _MIN_BROADCAST_GAIN
-
-
-def _cache_files(store: Store, files: Sequence[FileReference], index: int) -> None:
-    assert isinstance(store, RemoteStore)
-    store.cache_files(files)
 
 
 def _summarize_stage(progress: StageProgress, outcomes: Collection[TaskOutcome], seconds: float) -> StageProgress:

@@ -48,6 +48,7 @@ class Stage:
     build_id: str
     compressed_stage: bytes  # The pickled function and inputs.
     digest: str | None = None  # If set, workers keep the stage's attempts in their AttemptCache.
+    avoided_holders: Collection[str] = ()  # Their attempts write two copies of all files.
     stage_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     recipients: set[WorkerState] = field(default_factory=set)
 
@@ -201,7 +202,7 @@ class BuildScheduler:
         self.scheduler.worker_send(worker.address, {"op": handler, **arguments})
 
     async def _run_attempt(self, worker: WorkerState, stage: Stage, index: int) -> TaskOutcome | Exception:
-        arguments = stage.stage_id, index, stage.build_id, stage.digest
+        arguments = stage.stage_id, index, stage.build_id, stage.digest, worker.name in stage.avoided_holders
         future = self.client.submit(execute_task, *arguments, key=f"task-{uuid.uuid4().hex}", workers=worker.address)
         outcome = asyncio.ensure_future(future)
         try:

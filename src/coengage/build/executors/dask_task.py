@@ -56,15 +56,17 @@ class TaskContext(WorkerPlugin):
             self.remove_stage(stage_id)
 
 
-def execute_task(stage_id: str, index: int, build_id: str, stage_digest: str | None) -> TaskOutcome | Exception:
+def execute_task(
+    stage_id: str, index: int, build_id: str, stage_digest: str | None, copies_all_files: bool
+) -> TaskOutcome | Exception:
     """Run one attempt in a Dask worker thread. Pickling keeps Dask from traversing inputs and results."""
 
     def run_task(cancellation: Future[None]) -> TaskOutcome:
         start_time, start_cpu_time = time.monotonic(), time.thread_time()
         task, inputs = stage.function_and_inputs
-        store = RemoteStore(context.exchange, build_id, cancellation)
+        store = RemoteStore(context.exchange, build_id, cancellation, copies_all_files)
         try:
-            result = store.pickle_result(task(store, inputs, index))
+            result = store.pickle_value(task(store, inputs, index))
         finally:
             store.cancel_uploads()
         seconds, cpu_seconds = time.monotonic() - start_time, time.thread_time() - start_cpu_time

@@ -10,12 +10,13 @@ import xxhash
 
 from coengage.build.executor import RowFiles
 from coengage.build.executors.file_groups import FileGroups, GroupRequest
+from coengage.build.executors.row_cache import RowCache
 from coengage.build.executors.transfer_queue import POLL_INTERVAL, Transfer, TransferQueue
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
-from coengage.core.tasks import get_path_lock, map_concurrently
+from coengage.core.tasks import get_path_lock
 from coengage.transport.files.client import FileClient
 from coengage.transport.files.store import FileStore
 from coengage.transport.hedging import PeerError
@@ -23,11 +24,14 @@ from coengage.transport.transfers.client import Meter, TransferClient
 
 _UPLOAD_CANDIDATE_COUNT = 4
 _DELETE_TIMEOUT = 10.0
-_CONCURRENT_DOWNLOADS = 32
 
 
 class UnreadableFileError(UnavailableError):
     """No holder of a build file returned it."""
+
+    def __init__(self, message: str, holders: Collection[str] = ()) -> None:
+        super().__init__(message)
+        self.holders = holders
 
 
 def _get_host(address: str) -> str:
@@ -42,8 +46,7 @@ class FileExchange:
     transfers: TransferClient
     disk: FileStore
     address: str | None  # Of the file service that serves `disk`, if any.
-    cache_limit: int = 0  # Bytes of row files that this worker may copy, instead of fetching their rows.
-    cached_names: set[str] = field(default_factory=set)
+    row_cache: RowCache = field(default_factory=RowCache)
     file_groups: WeakKeyDictionary[RowFiles, FileGroups] = field(default_factory=WeakKeyDictionary)
     responsive_peers: frozenset[str] = frozenset()
     healthy_peers: frozenset[str] = frozenset()  # Responsive, and not quarantined.
@@ -87,19 +90,8 @@ class FileExchange:
         try:
             await self.reads.run_transfers(random.sample(transfers, len(transfers)))  # Spreads the peers' load.
         except PeerError as error:
-            raise UnreadableFileError(str(error)) from error
+            raise UnreadableFileError(str(error), {peer for part in transfers for peer in part.errors}) from error
         return [transfer.result.result() for transfer in transfers]
-
-    async def cache_files(self, files: Sequence[FileReference]) -> None:
-        """Replace the cached set by `files`."""
-
-        async def cache_file(file: FileReference) -> None:
-            if file.name not in self.cached_names:  # A worker may also run the task that was meant for another.
-                await self.download_file(file)
-                self.cached_names.add(file.name)
-
-        self.cached_names &= {file.name for file in files}
-        await map_concurrently(cache_file, files, _CONCURRENT_DOWNLOADS)
 
     async def delete_files(self, names: Sequence[str]) -> None:
         """Delete on the peers that answer in time. The controller's cleanup covers the others."""
@@ -141,4 +133,4 @@ class FileExchange:
         try:
             await self.client.download(replace(file, addresses=others), path, sync=False)
         except PeerError as error:
-            raise UnreadableFileError("; ".join([*errors, str(error)])) from error
+            raise UnreadableFileError("; ".join([*errors, str(error)]), workers) from error

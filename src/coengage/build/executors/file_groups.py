@@ -15,7 +15,6 @@ from coengage.transport.files.store import RowQuery, encode_listing
 
 class GroupRequest(NamedTuple):
     addresses: tuple[str, ...]
-    names: frozenset[str]
     query: RowQuery
     size: float  # An estimate of the response's bytes.
 
@@ -26,10 +25,7 @@ class FileGroups:
         for index, file in enumerate(files):
             indexes[tuple(sorted(file.addresses))].append(index)
         groups = {addresses: [files[index] for index in group] for addresses, group in indexes.items()}
-        self._groups = [
-            (addresses, frozenset(file.name for file in group), encode_listing(group))
-            for addresses, group in groups.items()
-        ]
+        self._groups = [(addresses, encode_listing(group)) for addresses, group in groups.items()]
         self._mean_file_size = sum(file.size for file in files) / max(len(files), 1)
         self._order = np.array([index for group in indexes.values() for index in group], np.int64)
         self._starts = compute_offsets(list(map(len, groups.values())))
@@ -45,9 +41,9 @@ class FileGroups:
         row_size = self._mean_file_size / max(int(grouped_rows.max(initial=0)) + 1, len(counts))
         requests, row_starts = [], offsets[self._starts]
         for index in np.flatnonzero(np.diff(row_starts)).tolist():
-            addresses, names, listing = self._groups[index]
+            addresses, listing = self._groups[index]
             group_counts = counts.data[self._starts[index] : self._starts[index + 1]]
             group_rows = grouped_rows.data[row_starts[index] : row_starts[index + 1]]
             query = RowQuery(listing, group_counts, group_rows)
-            requests.append(GroupRequest(addresses, names, query, row_size * len(group_rows)))
+            requests.append(GroupRequest(addresses, query, row_size * len(group_rows)))
         return requests, positions

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 
 from threadpoolctl import threadpool_limits
 
-from coengage.build.executor import Inputs, Result, RowFiles, Store, encode_output
+from coengage.build.executor import Inputs, Result, RowFetcher, RowFiles, Store, encode_output
 from coengage.core.array_file import Arrays, map_arrays
 from coengage.core.files import FileReference, write_atomically
 from coengage.core.fit_progress import StageCallback
@@ -45,6 +45,9 @@ class LocalStore:
             tables = self._tables[table] = describe_tables([self._map_rows(file.name) for file in table.files])
         return locate_rows([tables], row_counts, rows)
 
+    def cache_rows(self, table: RowFiles, row_count: int, fetch_rows: RowFetcher) -> RowFetcher:
+        return fetch_rows
+
     def delete_files(self, files: Sequence[FileReference]) -> None:
         self._tables.clear()
         self._map_rows.cache_clear()
@@ -79,6 +82,3 @@ class LocalExecutor:
                 results.append(result)
                 self._on_progress(name, len(results), task_count)
         return results
-
-    def broadcast_files(self, files: Sequence[FileReference], reads_per_row: float) -> None:
-        """Do nothing: all threads share the files."""

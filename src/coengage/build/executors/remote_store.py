@@ -1,20 +1,20 @@
-"""A build's files on the workers' file services, with two copies of each."""
+"""A build's files on the workers' file services, with COPY_COUNT copies of each but those of SINGLE_COPY_TABLES."""
 
 import asyncio
 import copyreg
 import io
 import pickle
-from bisect import bisect
 from collections.abc import Coroutine, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from dataclasses import astuple, dataclass, field, replace
-from itertools import accumulate, compress
+from dataclasses import dataclass, field, replace
+from itertools import compress
 from pathlib import Path
 from typing import Any
 
-from coengage.build.executor import Result, RowFiles, encode_output
+from coengage.build.executor import Result, RowFetcher, RowFiles, encode_output
 from coengage.build.executors.file_exchange import FileExchange
 from coengage.build.executors.file_groups import FileGroups, GroupRequest
+from coengage.build.executors.lineage import has_single_copy
 from coengage.core.array_file import Arrays, map_arrays, map_file
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.files import FileReference
@@ -22,15 +22,8 @@ from coengage.core.row_ranges import RowRanges, concatenate_ranges
 from coengage.graph.sorting import Integers
 
 COPY_COUNT = 2
-_MAX_CACHE_DISK_SHARE = 0.5  # Of the free space. The stage that reads the cached files needs the rest.
+_MAX_DOWNLOAD_DISK_SHARE = 0.5  # Of the free space.
 _ROW_OVERHEAD = 8  # Bytes of a row's index and length in a multi-get.
-_USABLE_MEMORY_SHARE = 0.9
-_FETCHED_ROWS_SHARE = 0.25  # Of `task_memory`. A task doesn't need it for rows that are cached.
-
-
-def compute_cache_limit(memory_bytes: float, thread_count: int, task_memory: int) -> int:
-    """Return the bytes of broadcast files that stay in the page cache, beside a worker's tasks."""
-    return max(int(_USABLE_MEMORY_SHARE * memory_bytes - (1 - _FETCHED_ROWS_SHARE) * thread_count * task_memory), 0)
 
 
 @dataclass
@@ -40,33 +33,35 @@ class RemoteStore:
     exchange: FileExchange
     build_id: str
     cancellation: Future[None] = field(default_factory=Future)  # Once it is done, transfers raise UnavailableError.
+    copies_all_files: bool = False  # Also those of SINGLE_COPY_TABLES.
     files: dict[str, FileReference] = field(default_factory=dict)  # Written and not deleted, by name.
     network_bytes: int = 0
     _uploads: dict[str, Future[FileReference]] = field(default_factory=dict)  # By file name.
 
     def write_arrays(self, name: str, arrays: Arrays) -> FileReference:
-        """A worker returns before the second copy exists, so the result lacks its address: see `pickle_result`."""
+        """A worker returns before the second copy exists, so the result lacks its address: see `pickle_value`."""
         file, chunks = encode_output(self.build_id, name, arrays)
         self._check_cancellation()
         if address := self.exchange.address:
             self.exchange.disk.write(file.name, chunks, sync=False)
             file = self.files[file.name] = replace(file, addresses=(address,))
-            upload = self.exchange.add_copies(file, [map_file(self.exchange.disk.get_path(file.name))], COPY_COUNT)
-            self._uploads[file.name] = asyncio.run_coroutine_threadsafe(upload, self.exchange.loop)
+            if self.copies_all_files or not has_single_copy(file):
+                upload = self.exchange.add_copies(file, [map_file(self.exchange.disk.get_path(file.name))], COPY_COUNT)
+                self._uploads[file.name] = asyncio.run_coroutine_threadsafe(upload, self.exchange.loop)
             return file
         if not (file := self._run(self.exchange.add_copies(file, chunks, COPY_COUNT))).addresses:
             raise UnavailableError(f"no worker stored file {file.name}")
         self.files[file.name] = file
         return file
 
-    def pickle_result(self, result: object) -> bytes:
-        """Wait for the second copies, and pickle a task's `result` with their addresses."""
+    def pickle_value(self, value: object) -> bytes:
+        """Wait for the second copies, and pickle `value` with the current addresses of `files`."""
         for name in self._uploads.keys() & self.files.keys():
             file = self.files[name] = self._wait_for_result(self._uploads[name])
             self.network_bytes += file.size * (len(file.addresses) - 1)
         pickler = pickle.Pickler(buffer := io.BytesIO())
         pickler.dispatch_table = copyreg.dispatch_table | {FileReference: self._reduce_file}
-        pickler.dump(result)
+        pickler.dump(value)
         return buffer.getvalue()
 
     def cancel_uploads(self) -> None:
@@ -92,31 +87,21 @@ class RemoteStore:
 
     def download_files(self, files: Sequence[FileReference]) -> Path:
         size, free_bytes = sum(file.size for file in files), self.exchange.disk.get_free_bytes()
-        if size > _MAX_CACHE_DISK_SHARE * free_bytes:
+        if size > _MAX_DOWNLOAD_DISK_SHARE * free_bytes:
             raise UnavailableError(f"files of {size=} need more than half of {free_bytes=}")
         for file in files:
             self.read_arrays(file)
         return self.exchange.disk.get_path(self.build_id).parent
 
-    def cache_files(self, files: Sequence[FileReference]) -> None:
-        """Download as many of `files` as fit. Those with the same holders are adjacent, since reads group them."""
-        address = self.exchange.address
-        # Each worker has another order, which spreads the senders' load.
-        remote_files = sorted(
-            (file for file in files if address not in file.addresses),
-            key=lambda file: hash((address, *sorted(file.addresses))),
-        )
-        max_bytes = min(self.exchange.cache_limit, self.exchange.disk.get_free_bytes() * _MAX_CACHE_DISK_SHARE)
-        if cached_files := remote_files[: bisect([*accumulate(file.size for file in remote_files)], max_bytes)]:
-            self.network_bytes += sum(file.size for file in cached_files if not self._is_local(file))
-            self._run(self.exchange.cache_files(cached_files))
+    def cache_rows(self, table: RowFiles, row_count: int, fetch_rows: RowFetcher) -> RowFetcher:
+        is_local = all(map(self._is_local, table.files))
+        return fetch_rows if is_local else self.exchange.row_cache.wrap_fetcher(table, row_count, fetch_rows)
 
     def read_rows(self, table: RowFiles, row_counts: Integers, rows: Integers) -> RowRanges:
         if (groups := self.exchange.file_groups.get(table)) is None:
             groups = self.exchange.file_groups[table] = FileGroups(table.files)
         requests, positions = groups.split_request(row_counts, rows)
-        address, cached_names = self.exchange.address, self.exchange.cached_names
-        is_local = [address in request.addresses or request.names <= cached_names for request in requests]
+        is_local = [self.exchange.address in request.addresses for request in requests]
         local_requests = list(compress(requests, is_local))
         remote_requests = [request for request, local in zip(requests, is_local, strict=True) if not local]
         fetch = asyncio.run_coroutine_threadsafe(self.exchange.read_rows(remote_requests), self.exchange.loop)
@@ -134,7 +119,7 @@ class RemoteStore:
         asyncio.run_coroutine_threadsafe(deletion, self.exchange.loop)  # No stage waits for it.
 
     def _reduce_file(self, file: FileReference) -> tuple[type[FileReference], tuple[Any, ...]]:
-        return FileReference, astuple(self.files.get(file.name, file))
+        return FileReference, (file.name, file.size, file.checksum, self.files.get(file.name, file).addresses)
 
     def _read_local_rows(self, files: Sequence[FileReference], requests: Sequence[GroupRequest]) -> RowRanges:
         queries = [request.query for request in requests]
@@ -146,7 +131,7 @@ class RemoteStore:
         return self.exchange.disk.locate_rows(queries)
 
     def _is_local(self, file: FileReference) -> bool:
-        return self.exchange.address in file.addresses or file.name in self.exchange.cached_names
+        return self.exchange.address in file.addresses
 
     def _run(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         return self._wait_for_result(asyncio.run_coroutine_threadsafe(coroutine, self.exchange.loop))

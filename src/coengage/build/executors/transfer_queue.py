@@ -25,6 +25,7 @@ _MIN_REQUEST_BYTES = 64 << 10
 _INITIAL_RATE = 2e6  # Bytes per second.
 _AVERAGING_SECONDS = 0.5
 _SLOW_RATE_SHARE = 0.2  # Of the median peer's rate.
+_BLOCKING_SECONDS = 2.0
 _AVOIDANCE_SECONDS = 5.0  # After a late or failed request, a peer gets only transfers that no better peer can take.
 
 
@@ -35,6 +36,7 @@ class Transfer:
     peers: Sequence[str]  # Any one of them will do. If several are idle, the first is chosen.
     size: float  # An estimate, in bytes.
     is_batched: bool = False  # Whether it may share a request. All such transfers of a queue have the same `send`.
+    created_at: float = field(default_factory=time.monotonic)
     result: asyncio.Future[Any] = field(default_factory=asyncio.Future)
     errors: dict[str, PeerError] = field(default_factory=dict)  # By peer.
     requests: dict[str, "_Request"] = field(default_factory=dict)  # The running ones, by peer.
@@ -100,6 +102,16 @@ class TransferQueue:
             if not self._caller_count and self._poll_task:
                 self._poll_task.cancel()
                 self._poll_task = None
+
+    def list_blocking_peers(self) -> list[str]:
+        """Return the avoided peers that have kept a transfer without another peer waiting for _BLOCKING_SECONDS."""
+        now = time.monotonic()
+        return [
+            address
+            for address, peer in self._peers.items()
+            if peer.avoided_until > now
+            and any(len(part.peers) == 1 and now - part.created_at > _BLOCKING_SECONDS for part in peer.transfers)
+        ]
 
     def _remove_transfer(self, transfer: Transfer) -> None:
         """Also abort the requests that have no other unfinished transfer."""

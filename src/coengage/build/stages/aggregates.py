@@ -163,7 +163,7 @@ def split_slot(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
     def write_file() -> None:
         table, count = _concatenate_tables(tables), inputs.part_count // SLOT_COUNT
         parts = get_partitions(hash_ids(table["user_id"]), inputs.part_count) % count
-        result.files.append(write_table_parts(store, f"split-{len(result.files)}", slots.start, table, parts, count))
+        result.files.append(write_table_parts(store, f"split/{len(result.files)}", slots.start, table, parts, count))
         tables.clear()
 
     slots = range(inputs.slots[task], inputs.slots[task] + 1)

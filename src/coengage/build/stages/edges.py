@@ -48,7 +48,7 @@ def _describe_table(files: Sequence[FileReference], row_counts: ArrayLike) -> _P
 
 
 def _open_operand(store: Store, plan: Plan, table: _PartitionedTable, column_type: NodeType) -> Operand:
-    fetch = partial(fetch_rows, store, *table)
+    fetch = store.cache_rows(table.files, int(table.boundaries[-1]), partial(fetch_rows, store, *table))
     return Operand(fetch, plan.get_node_count(column_type), plan.block_size)
 
 
@@ -93,7 +93,6 @@ class SampleResult(NamedTuple):
     window_references: FileReference
     item_edges: FileReference
     segment_count: int
-    referenced_bytes: int  # The sizes of all engagements' segments.
 
 
 def _read_item_features(store: Store, inputs: SampleInputs, partition: int) -> ItemFeatures:
@@ -130,7 +129,6 @@ def sample_partition(store: Store, inputs: SampleInputs, partition: int) -> Samp
         write_messages(store, "window-references", partition, [sample.window_references]),
         write_lists(store, get_table_name(NodeType.USER, NodeType.ITEM, "edges"), partition, sample.item_edges),
         sample.segments.row_count,
-        int(take_elements(np.diff(sample.segments.offsets), sample.engagements.segments).sum()),
     )
 
 

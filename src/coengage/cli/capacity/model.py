@@ -12,8 +12,8 @@ from functools import cached_property
 from pathlib import Path
 
 from coengage.build.aggregate_merger import STORED_EVENTS_PER_BUDGET
-from coengage.build.executors.dask_executor import should_broadcast
-from coengage.build.executors.remote_store import COPY_COUNT, compute_cache_limit
+from coengage.build.executors.remote_store import COPY_COUNT
+from coengage.build.executors.row_cache import compute_cache_limit
 from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
 from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive_user_budget, get_partition_count
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
@@ -405,7 +405,7 @@ def _get_fetched_operand_terms(scenario: Scenario) -> Terms:
     layout = scenario.layout
     cache_limit = compute_cache_limit(scenario.machine.memory_bytes, scenario.machine.core_count, layout.task_memory)
     fits_cache = scenario.estimate("operand_bytes") <= cache_limit
-    is_broadcast = fits_cache and should_broadcast(layout.worker_count, _OPERAND_READS_PER_ROW)
+    is_broadcast = fits_cache and COPY_COUNT < layout.worker_count < _OPERAND_READS_PER_ROW / 1.3
     reference_count = scenario.event_count / scenario.partition_count  # At most one per event.
     held_share = 0 if is_broadcast else min(2 * layout.task_memory / BYTES_PER_REFERENCE / reference_count, 1)
     return {"held_references": scenario.running_event_count * held_share * scenario.remote_read_share}

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -14,7 +15,7 @@ from coengage.build.executors.attempt_cache import AttemptCache
 from coengage.build.executors.dask_settings import SCHEDULER_KEY, SPARE_THREAD_COUNT, configure_dask
 from coengage.build.executors.dask_task import TaskContext
 from coengage.build.executors.file_exchange import FileExchange
-from coengage.build.executors.remote_store import compute_cache_limit
+from coengage.build.executors.row_cache import RowCache, compute_cache_limit
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
 from coengage.core.heap import configure_worker_heap, trim_heap
@@ -38,6 +39,8 @@ _CONNECT_TIMEOUT = 10.0
 _DISK_STALL_TIMEOUT = 4.0
 _IDLE_POLLS_BEFORE_TRIM = 30
 
+Metrics = dict[str, Callable[[Worker], object]]  # Each heartbeat carries their values.
+
 logger = structlog.get_logger(__name__)
 
 
@@ -52,8 +55,15 @@ def _get_thread_count(config: Config) -> int:
     return config.node.threads or read_core_count()
 
 
+def _create_row_cache(config: Config) -> RowCache:
+    """A worker with fewer threads than cores may share its machine, so it assumes that share of the memory."""
+    thread_count = _get_thread_count(config)
+    memory_bytes = read_memory_limit() * min(thread_count / read_core_count(), 1)
+    return RowCache(compute_cache_limit(memory_bytes, thread_count, config.build.task_memory))
+
+
 def _create_worker(
-    config: Config, scheduler_address: str, exchange: FileExchange, disk_monitor: DiskMonitor, attempts: AttemptCache
+    config: Config, scheduler_address: str, exchange: FileExchange, metrics: Metrics, attempts: AttemptCache
 ) -> Worker:
     context = TaskContext(exchange, attempts)
     worker = _Worker(
@@ -63,10 +73,7 @@ def _create_worker(
         local_directory=str(config.node.data_directory),
         memory_limit=0,  # Dask holds no data that it could spill.
         heartbeat_interval="500ms",
-        metrics={
-            "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
-            "is_disk_stalled": lambda _: disk_monitor.is_stalled,
-        },
+        metrics=metrics,
         plugins=(context,),
         **configure_dask(config),
     )
@@ -93,13 +100,13 @@ async def _run_worker(worker: Worker) -> None:
 
 
 async def _serve_scheduler(
-    config: Config, etcd: EtcdClient, exchange: FileExchange, disk_monitor: DiskMonitor, attempts: AttemptCache
+    config: Config, etcd: EtcdClient, exchange: FileExchange, metrics: Metrics, attempts: AttemptCache
 ) -> None:
     """Run tasks for the current scheduler, if there is one, until it disconnects or is replaced."""
     scheduler = await etcd.get(SCHEDULER_KEY)
     if scheduler is None:
         return
-    worker = _create_worker(config, scheduler.value.decode(), exchange, disk_monitor, attempts)
+    worker = _create_worker(config, scheduler.value.decode(), exchange, metrics, attempts)
     task = asyncio.create_task(_run_worker(worker))
     try:
         # Polling also during the start: after a controller's restart, the key can name a scheduler that has exited.
@@ -114,14 +121,12 @@ async def _serve_scheduler(
         await asyncio.wait_for(worker.close(timeout=1), _CONNECT_TIMEOUT)
 
 
-async def _serve_schedulers(
-    config: Config, etcd: EtcdClient, exchange: FileExchange, disk_monitor: DiskMonitor
-) -> None:
+async def _serve_schedulers(config: Config, etcd: EtcdClient, exchange: FileExchange, metrics: Metrics) -> None:
     attempts = AttemptCache()
     try:
         while True:
             try:
-                await run_isolated(_serve_scheduler(config, etcd, exchange, disk_monitor, attempts))
+                await run_isolated(_serve_scheduler(config, etcd, exchange, metrics, attempts))
             except (UnavailableError, OSError, RuntimeError) as error:  # Dask wraps start errors in RuntimeError.
                 logger.warning("cannot connect to scheduler", error=repr(error.__cause__ or error))
             await asyncio.sleep(_POLL_INTERVAL / 4)
@@ -160,8 +165,13 @@ async def run_node(config: Config) -> None:
         )
         tasks.create_task(registration.run())
         await registration.is_registered.wait()
-        cache_limit = compute_cache_limit(read_memory_limit(), _get_thread_count(config), config.build.task_memory)
         with contextlib.closing(TransferClient(config)) as transfers:
-            exchange = FileExchange(client, transfers, service.store, config.node.address, cache_limit)
-            async with TransferService(config, service.store):
-                await _serve_schedulers(config, etcd, exchange, disk_monitor)
+            exchange = FileExchange(client, transfers, service.store, config.node.address, _create_row_cache(config))
+            async with TransferService(config, service.store) as transfer_service:
+                metrics: Metrics = {
+                    "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
+                    "is_disk_stalled": lambda _: disk_monitor.is_stalled,
+                    "blocking_peers": lambda _: exchange.reads.list_blocking_peers(),
+                    "service_rates": lambda _: transfer_service.measure_rates(),
+                }
+                await _serve_schedulers(config, etcd, exchange, metrics)

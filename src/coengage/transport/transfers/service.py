@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, pairwise
@@ -28,6 +29,7 @@ from coengage.transport.transfers.protocol import PORT_OFFSET, ReadFile, ReadRow
 _MAX_CONNECTION_COUNT = 4096  # Further connections wait for a thread.
 _IDLE_TIMEOUT = 60.0
 _ACCEPT_RETRY_DELAY = 0.1
+_MIN_MEASURED_SECONDS = 0.5  # A shorter interval could measure a burst.
 
 
 class TransferService:
@@ -38,6 +40,8 @@ class TransferService:
         self._transport = PeerTransport(config)
         self._executor = ThreadPoolExecutor(_MAX_CONNECTION_COUNT, "transfer-service")
         self._connections: dict[asyncio.Future[None], Connection] = {}
+        self._unmeasured_bytes = 0  # The connections' transferred bytes, plus this, are those since `_measured_at`.
+        self._measured_at, self._peak_rate = time.monotonic(), 0.0
 
     async def __aenter__(self) -> Self:
         if self._transport.server_context:
@@ -55,6 +59,14 @@ class TransferService:
             connection.abort()
         self._executor.shutdown(wait=False)
 
+    def measure_rates(self) -> tuple[float, float]:
+        """Return the bytes per second since the last call, and the highest such rate."""
+        byte_count = sum(connection.count_transferred_bytes() for connection in self._connections.values())
+        start_time, self._measured_at = self._measured_at, time.monotonic()
+        rate = (byte_count + self._unmeasured_bytes) / max(self._measured_at - start_time, _MIN_MEASURED_SECONDS)
+        self._unmeasured_bytes, self._peak_rate = -byte_count, max(self._peak_rate, rate)
+        return rate, self._peak_rate
+
     async def _accept_connections(self) -> NoReturn:
         loop = asyncio.get_running_loop()
         while True:
@@ -67,7 +79,12 @@ class TransferService:
         connection = Connection(tcp_socket, _IDLE_TIMEOUT)
         thread = asyncio.get_running_loop().run_in_executor(self._executor, self._serve_connection, connection)
         self._connections[thread] = connection
-        thread.add_done_callback(lambda thread: self._connections.pop(thread).close())
+        thread.add_done_callback(self._close_connection)
+
+    def _close_connection(self, thread: asyncio.Future[None]) -> None:
+        connection = self._connections.pop(thread)
+        self._unmeasured_bytes += connection.count_transferred_bytes()
+        connection.close()
 
     def _serve_connection(self, connection: Connection) -> None:
         with contextlib.suppress(OSError, msgspec.DecodeError):
