@@ -6,6 +6,7 @@ See journal/decisions/build/stored-aggregates.md.
 import math
 from collections import Counter
 from dataclasses import replace
+from itertools import chain, pairwise, product
 
 import numpy as np
 from numpy.typing import NDArray
@@ -93,8 +94,14 @@ class AggregateMerger:
     def _split_slots(self, rows: LogRows, indexes: list[int], part_count: int) -> dict[int, SplitResult]:
         slots = sorted({index * SLOT_COUNT // part_count for index in indexes})
         max_file_rows = get_max_task_events(self._config.build, rows.id_bytes / max(rows.row_count, 1))
-        inputs = SplitInputs(rows, slots, part_count, max_file_rows)
-        return dict(zip(slots, self._executor.run_stage("split", split_slot, inputs, len(slots)), strict=True))
+        reader_count = len(rows.readers)
+        inputs = SplitInputs(rows, list(product(slots, range(reader_count))), part_count, max_file_rows)
+        results = self._executor.run_stage("split", split_slot, inputs, len(inputs.tasks))
+        files, totals = zip(*results, strict=True)
+        return {
+            slot: SplitResult(list(chain(*files[start:end])), np.sum(totals[start:end], axis=0))
+            for slot, (start, end) in zip(slots, pairwise(range(0, len(results) + 1, reader_count)), strict=True)
+        }
 
     def _lower_limit(self, aggregates: StoredAggregates) -> StoredAggregates:
         """The events above the new `max_level`, and those of newly evicted types, leave the files at the next merge."""
@@ -121,5 +128,5 @@ def merge_source(executor: Executor, source: EventSource, config: Config, cut_ti
     """Return the aggregates of a build without a log."""
     empty = StoredAggregates(RetentionRule(cut_time_ms, config.events.get_lifetimes()))
     merger = AggregateMerger(executor, config, config.build.event_budget or math.inf, empty)
-    merger.merge_rows(LogRows(source.row_count, source.read_events, id_bytes=source.id_bytes), 0)
+    merger.merge_rows(LogRows(source.row_count, [source.read_events], id_bytes=source.id_bytes), 0)
     return merger.aggregates

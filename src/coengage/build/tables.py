@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import pairwise
 from typing import Any, NamedTuple
@@ -21,6 +22,7 @@ from coengage.graph.packing import concatenate_rows, pack_lists, unpack_lists
 from coengage.graph.sorting import Integers
 
 _PIECE_SIZE = 1 << 20
+_CONCURRENT_DOWNLOADS = 32  # Each waits in the worker's queue of reads, behind those of other tasks.
 
 
 def flatten_columns(columns: NamedTuple, prefix: str = "") -> dict[str, NDArray[Any]]:
@@ -136,7 +138,9 @@ def read_pieces(store: Store, files: Sequence[FileReference]) -> Arrays:
 
 def read_shared_files(store: Store, files: Sequence[FileReference]) -> list[Arrays]:
     """Read in a random order, so that concurrent tasks download from different workers."""
-    contents = {file: store.read_arrays(file) for file in random.sample(files, len(files))}
+    order = random.sample(files, len(files))
+    with ThreadPoolExecutor(_CONCURRENT_DOWNLOADS) as pool:
+        contents = dict(zip(order, pool.map(store.read_arrays, order), strict=True))
     return [contents[file] for file in files]
 
 

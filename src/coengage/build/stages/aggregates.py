@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection, Iterator, Sequence
+from itertools import chain
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -53,10 +54,10 @@ _COLUMNS = [*EVENT_SCHEMA.names, "acknowledged_at"]
 
 
 class LogRows(NamedTuple):
-    """Picklable access to consecutive segments. Both functions receive a range of slots."""
+    """Picklable access to consecutive segments. The functions receive a range of slots."""
 
     row_count: int
-    read_rows: Callable[[range], Iterator[pa.Table]]
+    readers: Sequence[Callable[[range], Iterator[pa.Table]]]  # Of disjoint segments. Each has its own `split` tasks.
     create_filter: Callable[[range], RowFilter] | None = None  # Its filter removes deleted and expired rows.
     last_offsets: Sequence[int] = ()  # Of each segment.
     after_offset: int = -1  # The aggregates already have the rows up to this offset.
@@ -131,7 +132,7 @@ def _create_filter(rows: LogRows, slots: range) -> RowFilter:
 def _read_log(rows: LogRows, slots: range, row_filter: RowFilter, totals: NDArray[np.uint64]) -> Iterator[pa.Table]:
     """Yield the rows to merge. Add the count and the hashes of all read rows to `totals`, by segment."""
     last_offsets = np.array(rows.last_offsets)
-    for table in rows.read_rows(slots):
+    for table in chain.from_iterable(read_rows(slots) for read_rows in rows.readers):
         offsets = table["offset"].to_numpy()
         if len(last_offsets):
             segments = np.searchsorted(last_offsets, offsets)
@@ -147,7 +148,7 @@ def _concatenate_tables(tables: Sequence[pa.Table]) -> pa.Table:
 
 class SplitInputs(NamedTuple):
     rows: LogRows
-    slots: Sequence[int]  # By task.
+    tasks: Sequence[tuple[int, int]]  # Each one's slot and index into `rows.readers`.
     part_count: int
     max_file_rows: int
 
@@ -163,12 +164,13 @@ def split_slot(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
     def write_file() -> None:
         table, count = _concatenate_tables(tables), inputs.part_count // SLOT_COUNT
         parts = get_partitions(hash_ids(table["user_id"]), inputs.part_count) % count
-        result.files.append(write_table_parts(store, f"split/{len(result.files)}", slots.start, table, parts, count))
+        result.files.append(write_table_parts(store, f"split/{len(result.files)}", task, table, parts, count))
         tables.clear()
 
-    slots = range(inputs.slots[task], inputs.slots[task] + 1)
+    slot, reader = inputs.tasks[task]
+    slots, rows = range(slot, slot + 1), inputs.rows._replace(readers=[inputs.rows.readers[reader]])
     result, tables, row_count = SplitResult([], np.zeros((2, len(inputs.rows.last_offsets)), np.uint64)), [], 0
-    for table in _read_log(inputs.rows, slots, _create_filter(inputs.rows, slots), result.segment_totals):
+    for table in _read_log(rows, slots, _create_filter(rows, slots), result.segment_totals):
         tables.append(table)
         if (row_count := row_count + len(table)) >= inputs.max_file_rows:
             write_file()

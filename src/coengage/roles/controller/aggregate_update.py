@@ -7,6 +7,7 @@ import structlog
 
 from coengage.build.aggregate_merger import AggregateMerger
 from coengage.build.executor import Executor
+from coengage.build.plan import get_max_task_events
 from coengage.build.stages.aggregates import LogRows
 from coengage.core.aggregates import (
     MAX_LEVEL,
@@ -18,6 +19,7 @@ from coengage.core.aggregates import (
 )
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import RowTotals
+from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
 from coengage.log.format.segment import Segment
 from coengage.log.read.cut import LogCut
@@ -25,6 +27,7 @@ from coengage.log.read.retractions import exclude_retracted_segments, may_retrac
 from coengage.publication.progress import BuildError
 
 _ROW_BYTES = 24  # Of a segment's `decoded_size`, without the IDs: a packed record, and a value or a block's header.
+_MAX_TASKS_PER_SLOT = 8  # Each returns totals for all segments.
 
 logger = structlog.get_logger(__name__)
 
@@ -130,7 +133,10 @@ def update_aggregates(
         part = replace(cut, event_segments=segments, attribute_segments=(), skip_damaged=skip_damaged)
         last_offsets = [segment.last_offset for segment in segments]
         id_bytes = max(sum(segment.decoded_size for segment in segments) - _ROW_BYTES * part.row_count, 0)
-        rows = LogRows(part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset, id_bytes)
+        task_row_count = SLOT_COUNT * get_max_task_events(cut.config.build)
+        count = max(min(-(-part.row_count // task_row_count), len(segments), _MAX_TASKS_PER_SLOT), 1)
+        readers = [replace(part, event_segments=segments[index::count]).read_rows for index in range(count)]
+        rows = LogRows(part.row_count, readers, part.create_filter, last_offsets, after_offset, id_bytes)
         if (totals := merger.merge_rows(rows, unread_offset)) is None:
             return
         for segment, row_count, row_checksum in zip(segments, *totals.tolist(), strict=True):
