@@ -23,7 +23,9 @@ import pyarrow.compute as pc
 
 from benchmarks.build_stages import END_TIME_MS, ProfilingExecutor
 from coengage.build.aggregate_merger import AggregateMerger, merge_source
+from coengage.build.executors.lineage import has_single_copy
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
+from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
 from coengage.build.stages.aggregates import LogRows
@@ -38,15 +40,25 @@ DAY_COUNT, EVENTS_PER_NODE, REFRESH_MS = 5, 51, 7_200_000
 
 
 class CountingStore(LocalStore):
+    """Counts the bytes of all copies that a cluster would write."""
+
     def __init__(self, directory, build_id):
         super().__init__(directory, build_id)
-        self.written_bytes, self._lock = Counter(), threading.Lock()
+        self.written_bytes, self.peak_bytes, self._sizes, self._lock = Counter(), 0, {}, threading.Lock()
 
     def write_arrays(self, name, arrays):
         file = super().write_arrays(name, arrays)
         with self._lock:
-            self.written_bytes[name.partition("/")[0]] += file.size
+            self._sizes[file.name] = size = file.size * (1 if has_single_copy(file) else COPY_COUNT)
+            self.written_bytes[name.partition("/")[0]] += size
+            self.peak_bytes = max(self.peak_bytes, sum(self._sizes.values()))
         return file
+
+    def delete_files(self, files):
+        super().delete_files(files)
+        with self._lock:
+            for file in files:
+                self._sizes.pop(file.name, None)
 
 
 def generate_chunk(population, day, chunk):
@@ -105,6 +117,7 @@ def main(directory, nodes, threads):
         "event_count": manifest.event_count,
         "serving_checksum": compute_checksum(file.checksum.encode() for file in manifest.serving_files),
         "bytes_per_event": round(written_bytes.total() / manifest.event_count, 1),
+        "peak_bytes_per_event": round(executor.store.peak_bytes / manifest.event_count, 1),
         "nanoseconds_per_event": round(stage_seconds.total() / manifest.event_count * 1e9),
     }
     print(json.dumps(totals))

@@ -76,7 +76,7 @@ class DaskExecutor:
         self._start_time = time.monotonic()
         self._is_closed = False
         self._quarantine = Quarantine()
-        self._home_workers: list[str] = []  # Fixed for the whole build.
+        self._homes: dict[int, list[str]] = {}  # By task count and index: the worker that last ran such a task.
         self._penalties: Counter[str] = Counter()  # Consecutive failed or overtaken attempts.
         self._covering_workers: set[str] = set()  # Every file in `store.files` has a holder among them.
         self._cached_attempts: CachedAttempts | None = None
@@ -247,15 +247,15 @@ class DaskExecutor:
         if excluded := self.store.exchange.healthy_peers.difference(healthy):
             logger.info("avoiding slow or unresponsive workers", stage=run.progress.name, workers=sorted(excluded))
         self._scheduler.announce_peers(healthy)
-        self._home_workers = self._home_workers or sorted(free_threads)
+        if not (homes := self._homes.get(count := run.call.task_count)):
+            # Ranges of tasks share a home, so that a task that covers adjacent partitions runs where their files are.
+            names = sorted(free_threads)
+            homes = self._homes[count] = [names[index * len(names) // count] for index in range(count)]
         if run.is_recomputation:
             avoided = self._get_avoided_holders()
             free_threads = {worker: count for worker, count in free_threads.items() if worker not in avoided}
             healthy = [worker for worker in healthy if worker not in avoided] or list(free_threads)
         usable_threads = run.get_usable_threads(free_threads, healthy)
-        task_count, worker_count = run.call.task_count, len(self._home_workers)
-        # Ranges of tasks share a home, so that a task that covers adjacent partitions runs where their files are.
-        homes = [self._home_workers[index * worker_count // task_count] for index in range(task_count)]
         indexes = run.indexes - run.outcomes.keys()
         if not run.speculate:  # Missed heartbeats cause no duplicate either, because a task may hold the GIL.
             indexes -= {attempt.index for attempt in running}
@@ -285,6 +285,8 @@ class DaskExecutor:
             return
         run.durations.append(max(now - attempt.started_at, outcome.seconds))  # A cached attempt began earlier.
         run.used_workers[attempt.index] = attempt.worker
+        if homes := self._homes.get(run.call.task_count):
+            homes[attempt.index] = attempt.worker
         if run.is_recomputation:
             self._add_recomputed_files(outcome.files.values())
         else:
