@@ -1,5 +1,7 @@
 # The workers' transfers
 
+The [row cache](row-cache.md) has replaced the broadcast, and [some files have one copy](single-copies.md).
+
 ## Problem
 
 Release 0.5.1 built 150M nodes in 442 s on 48 separate workers of 4 cores. `item-edges`, `user-edges` and `pagerank` were off the CPU for

@@ -1,5 +1,7 @@
 # Slow, lost and full workers
 
+Superseded in part by [one copy of intermediate files](single-copies.md).
+
 ## Problem
 
 One worker that is killed, paused or ten times slower may add at most 25% to a build. A pause added 37% at 1M nodes

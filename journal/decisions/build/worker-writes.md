@@ -1,5 +1,7 @@
 # The workers' disk writes
 
+Superseded in part by [one copy of intermediate files](single-copies.md).
+
 ## Problem
 
 At the reference load a build writes 29 TB, and the planner's layouts wrote 18 to 61 TB per worker and day.

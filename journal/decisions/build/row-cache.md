@@ -1,0 +1,28 @@
+# A worker's cache of operand rows
+
+## Problem
+
+`item-edges`, `user-edges` and `pagerank` moved 970 of the 1,445 GB of a build of 150M nodes. A task fetched each row once per block of its
+references, so a segment crossed the network about 45 times, and often several times to one worker. A broadcast avoided that only below 27
+workers and only for the I-I operand. It also wrote its copies to disk: at the reference load, up to 8 TB per build.
+
+## Options
+
+A segment of `n` items has `n` readers, and `w` workers need `w * (1 - exp(-n / w))` copies of it. These figures are derived, for `n` = 48.
+
+| Option | Copies with 16 workers | With 48 | With 250 | Decision |
+| --- | --: | --: | --: | --- |
+| Fetch per block | 42 | 46 | 48 | |
+| Broadcast | 14 | 46 | 248 | Deleted |
+| **Keep fetched rows in the worker's memory** | **13** | **29** | **43** | Built. It never moves more than either, and serves all three products. |
+| A grid of item blocks by column blocks | | About 30, with the partial lists | | No. Each worker would hold a quarter of the operand, and lists need a merge. |
+| Delta-coded rows | | | | No. Sorting saves 4 of 27 index bits, and the time order then takes 6. |
+
+## Design
+
+A table has 8 bytes per row: the address and length of the row within the response that brought it. A fetch marks the absent rows as
+requested, so that concurrent tasks wait for them. Without that, a stage of one wave would fetch every row once per thread. Nothing is
+evicted, because reads are uniform over the stage. A table is freed with its stage.
+
+The cache is anonymous memory, unlike the broadcast's page cache. So workers that share a machine divide it by their threads, and the
+limit leaves all of `task_memory` to the tasks.
