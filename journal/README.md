@@ -56,6 +56,7 @@ and link its successor from its first paragraph.
 
 - [The active pool and the live state](decisions/live/active-pool.md)
 - [The origin of time decay](decisions/live/decay-origin.md)
+- [A fixed ring of events, and writer threads](decisions/live/event-ring.md)
 - [Item queues, and the influence of new accounts](decisions/live/item-queues.md)
 - [Replicated lists and the broadcast of live state](decisions/live/live-broadcast.md)
 - [Removing a deleted user from the live state](decisions/live/user-removal.md)

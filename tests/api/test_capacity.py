@@ -32,7 +32,7 @@ def test_plan_has_the_fewest_workers_that_meet_its_constraints(user_count, item_
     min_budget = min(EVENTS_PER_USER * user_count, plan.history_event_count)
     smaller_count = max((count for count in WORKER_COUNTS if count < worker_count), default=1)
     smaller_plan = plan_capacity(workload, MACHINE, 2, 1, worker_count=smaller_count, shard_count=plan.shard_count)
-    is_late = smaller_plan.build_seconds >= 1500 or 2 * smaller_plan.live_memory >= smaller_plan.live_memory_limit
+    is_late = smaller_plan.build_seconds >= 1500 or smaller_plan.live_memory >= 0.75 * smaller_plan.live_memory_limit
     assert worker_count == 2 or is_late or smaller_plan.event_budget < min_budget
 
 

@@ -115,7 +115,9 @@ def generate_filler_events():
 
 def generate_flood_events(batch):
     """Return 10 MB of new item IDs. One user has them all, so that no cluster's queue overflows."""
-    return _create_events([f"flood-{batch}"], [f"flood-{batch}-{index}-".ljust(250, "x") for index in range(40_000)])
+    return _create_events(
+        [f"flood-{batch // 8}"], [f"flood-{batch}-{index}-".ljust(250, "x") for index in range(40_000)]
+    )
 
 
 def parse_dated_key(key):

@@ -29,7 +29,7 @@ class FloodWorkload(Workload):
 
     async def _fill_live_memory(self):
         fault, batches = Operation("fault", "fill_live_memory server-all", "", read_time()), itertools.count()
-        while "reached their limit" not in await self._read_problems():
+        while "were overwritten" not in await self._read_problems():
             events = dataset.generate_flood_events(batch := next(batches))
             await self._write_until_saved("flood", batch, "/v1/events", events, timeout=30)
         fault.result = {"during_switch": False, "removed_at": read_time()}

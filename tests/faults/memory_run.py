@@ -96,9 +96,9 @@ def read_json(endpoint, path, **parameters):
     return httpx.get(endpoint + path, params=parameters, timeout=60, trust_env=False).json()
 
 
-def has_dropped_events(endpoint):
+def has_lost_events(endpoint):
     problems = read_json(endpoint, "/v1/status").get("problems", ())
-    return any(problem.startswith("pool is degraded") and "dropped" in problem for problem in problems)
+    return any(problem.startswith("pool is degraded") and "overwritten" in problem for problem in problems)
 
 
 def send_peak(client, user_count):
@@ -138,11 +138,11 @@ def run_phases(cluster, client, duration, peak_user_count):
     cluster.signal_node(PAUSED_SERVER, signal.SIGCONT)
     sleep_until(0.4)
     peak_start_time, offset, peak_end_time = time.monotonic(), send_peak(client, peak_user_count), time.monotonic()
-    wait_until(lambda: any(map(has_dropped_events, endpoints)), "a full live state")
+    wait_until(lambda: any(map(has_lost_events, endpoints)), "a full live state")
     version = wait_for_offset(endpoints, offset, duration)
     print(f"{version=} has read the peak, {time.monotonic() - peak_end_time:.0f} s after its end")
     assert time.monotonic() - peak_end_time <= MAX_RECOVERY_SECONDS
-    assert not any(map(has_dropped_events, endpoints))
+    assert not any(map(has_lost_events, endpoints))
     recovery_time = max(time.monotonic(), peak_end_time + PROTECTED_SECONDS + 2)  # The peak also overflows queues.
     sleep_until(0.9)
     version = wait_for_offset(

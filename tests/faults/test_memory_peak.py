@@ -4,7 +4,7 @@ import time
 
 from benchmarks.support.cluster_setup import list_processes
 from coengage import Client
-from tests.faults.memory_run import has_dropped_events, read_json, send_peak, wait_for_offset
+from tests.faults.memory_run import has_lost_events, read_json, send_peak, wait_for_offset
 from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import generate_group_events
 from tests.support.waiting import wait_until
@@ -12,7 +12,7 @@ from tests.support.waiting import wait_until
 CONFIG = {"serving": {"live_memory": "64MiB"}, "ranking": {"tune": False}}
 
 
-def test_one_build_ends_the_degradation_of_a_peak_on_all_shards(tmp_path):
+def test_one_build_ends_the_degradation_of_a_peak(tmp_path):
     with (
         LocalCluster(tmp_path, CONFIG, shards=2, replicas=1, storage_nodes=1, workers=1) as cluster,
         Client(cluster.endpoints, timeout=300) as client,
@@ -24,12 +24,12 @@ def test_one_build_ends_the_degradation_of_a_peak_on_all_shards(tmp_path):
         worker.suspend()  # Otherwise a fast build could free the memory before the peak has filled it.
         try:
             offset = send_peak(client, 200_000)
-            wait_until(lambda: all(map(has_dropped_events, cluster.endpoints)), "dropped events on both shards")
+            wait_until(lambda: any(map(has_lost_events, cluster.endpoints)), "overwritten events")
         finally:
             worker.resume()
         client.build()
         version = wait_for_offset(cluster.endpoints, offset, 300)
-        assert not any(map(has_dropped_events, cluster.endpoints))
+        assert not any(map(has_lost_events, cluster.endpoints))
 
         item_id = client.recommend("user-0-0-0").items[0]
         client.send_events([{"user_id": "user-0-0-0", "item_id": item_id}])

@@ -2,6 +2,7 @@ import numpy as np
 import pyarrow as pa
 
 from coengage.core.ids import hash_ids
+from coengage.core.memory_division import LiveLimits
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from tests.support.serving_files import create_catalog_graph
 
@@ -38,9 +39,11 @@ def test_item_can_be_hidden_before_its_first_event(deploy):
     assert deployment.get_items("reader", sources=U2U2I) == ["visible"]
 
 
-def test_hides_apply_after_hidden_items_have_filled_the_live_state(deploy, monkeypatch):
-    monkeypatch.setattr("coengage.live.state.MIN_ITEM_ARENA_SIZE", 0)
-    deployment, hidden = deploy(engine_options={"live_bytes": 1 << 16}), [f"new-{number}" for number in range(5000)]
+def test_hides_apply_after_hidden_items_have_filled_the_live_state(deploy):
+    deployment, hidden = (
+        deploy(engine_options={"live_limits": LiveLimits(1 << 18)}),
+        [f"new-{number}" for number in range(5000)],
+    )
     deployment.send_events([("user-0", "visible"), ("user-1", "hidden-last")])
     deployment.hide_items([*hidden, "item-0", "hidden-last"])
     assert not deployment.recommend("reader")["pool_degraded"]

@@ -7,6 +7,7 @@ import pytest
 
 from coengage.config import parse_config
 from coengage.core.errors import InvalidInputError
+from coengage.core.memory_division import LiveLimits
 from coengage.index.attributes.columns import MAX_MEMBER_COUNT
 from coengage.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
@@ -53,7 +54,7 @@ def test_max_per_value_is_full_although_one_seller_has_nearly_all_candidates(dep
 
 
 def test_item_whose_values_do_not_fit_in_memory_passes_no_filter_and_the_response_is_degraded(deploy):
-    deployment = deploy(engine_options={"live_bytes": 1 << 14})
+    deployment = deploy(engine_options={"live_limits": LiveLimits(1 << 17)})
     deployment.set_attributes({"item-0": {"tag": ["other"], "type": ["video"]}})
     deployment.set_attributes({f"item-{number}": {"tag": [f"{number:0200}"]} for number in range(1, 499)})
     deployment.set_attributes({"item-499": {"tag": ["adult"]}})

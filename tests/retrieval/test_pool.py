@@ -104,15 +104,3 @@ def test_wrong_acknowledgement_time_hides_nobody(deploy):
     ]
     deployment.engine.apply_events(create_events(rows), NOW_MS, NOW_MS - 5000)
     assert draw_items(deployment, [0]) == {"new-0", "new-1"}
-
-
-def test_full_live_state_keeps_earlier_events_and_is_reported(deploy):
-    live_bytes = 1 << 20
-    deployment, user_count = deploy(engine_options={"live_bytes": live_bytes}), 0
-    deployment.send_events([("reader", "item-0")], event_type="purchase")
-    while not (response := deployment.recommend("reader", now_ms := NOW_MS + 1000 * user_count))["pool_degraded"]:
-        assert deployment.get_items(f"{user_count - 1:0256}", sources=U2I2I) or not user_count
-        deployment.send_events([(f"{user_count + number:0256}", "seed") for number in range(100)], now_ms)
-        user_count += 100
-    assert "item-0" not in response["items"]
-    assert user_count > live_bytes / 400

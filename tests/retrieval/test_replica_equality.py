@@ -49,7 +49,7 @@ def test_pool_after_deletions_equals_one_without_those_users(create_engine, seed
 
 @pytest.mark.parametrize("history_length", [64, 512, 1024])
 def test_deletion_keeps_other_users_entries_that_have_left_the_history(create_engine, monkeypatch, history_length):
-    monkeypatch.setattr("coengage.live.state.MAX_POOL_HISTORY_LENGTH", history_length)
+    monkeypatch.setattr("coengage.live.table_layout.MAX_POOL_HISTORY_LENGTH", history_length)
     engine, deleted_users = create_engine(), [f"user-{number}" for number in range(150)]
     engine.set_ranking(RankingConfig(probe_weight=0))
     deleted_items, other_items = set(), set()

@@ -83,22 +83,6 @@ async def test_backlog_drains_while_several_frames_arrive_per_step(cluster, monk
     assert "old" not in get_response(receiver)["items"]
 
 
-@pytest.mark.parametrize("earlier_user_count", [0, 5])
-async def test_backlog_does_not_grow_beyond_the_live_memory(cluster, monkeypatch, earlier_user_count):
-    server, users = await cluster.start_server(1), SECOND_SHARD_USERS[:30]
-    monkeypatch.setattr(server.feed.exchange, "_apply_deferred_removals", asyncio.Event().wait)
-    writer = server.feed._writer.tables
-    await server.apply_log([create_chunk(["old"], 1, users)], 1)
-    if earlier_user_count:
-        await server.apply_log([LogChunk(deletions=create_deletions(users[:earlier_user_count], 2))], 2)
-    server.set_free_bytes(1 << 20)
-    await server.apply_log([LogChunk(deletions=create_deletions(users[earlier_user_count:], 3))], 3)
-    assert len(writer._backlog.steps) == earlier_user_count
-    for _ in range(earlier_user_count):
-        writer.apply_deferred_step()
-    assert "old" not in get_response(server)["items"]
-
-
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="history-3: a shard lists its removals in log order")
 async def test_hide_does_not_wait_until_the_removals_are_listed(cluster, monkeypatch):
     server, has_started, may_finish = await cluster.start_server(1), threading.Event(), threading.Event()

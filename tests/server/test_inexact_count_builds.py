@@ -4,8 +4,8 @@ import pytest
 
 from coengage.log.tail.subscription import LogChunk
 from coengage.roles.server.feed.activity_streams import ActivitySender, ActivityStream
-from tests.server.test_live_budget import requests_build
 from tests.server.test_live_feed import SECOND_SHARD_USERS, cluster, create_chunk  # noqa: F401
+from tests.server.test_live_memory import requests_build
 from tests.support.live_events import NOW_MS, create_deletions
 
 

@@ -13,6 +13,7 @@ from aiohttp.test_utils import TestServer as HttpServer
 
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
+from coengage.core.memory_division import LiveLimits
 from coengage.core.rows import Rows
 from coengage.core.slots import compute_slot
 from coengage.live import activity_log
@@ -50,8 +51,9 @@ class Server:
             directory.parent,
             directory / "live",
             directory / "freshness",
-            cluster.live_bytes,
+            cluster.live_limits,
         )
+        self.live_path = location.live_path
         self.loaded, writable = (LoadedVersion(location, ServingConfig()) for _ in range(2))
         self.pacer, clock = Pacer(lambda: 0, 1), Mock(get_time_ms=lambda: self.now_ms)
         self.pacer.choose_thread_count = lambda: 2
@@ -64,12 +66,9 @@ class Server:
             cluster.session,
             asyncio,
         )
-        self.feed, application = live_feed.LiveFeed(writable, resources, cluster.version_limit), web.Application()
+        self.feed, application = live_feed.LiveFeed(writable, resources), web.Application()
         application.router.add_get(ACTIVITIES_PATH, service.handle_subscription)
         self.http = HttpServer(application)
-
-    def set_free_bytes(self, size):
-        self.feed.budget._limit += size - self.feed.budget.get_free_bytes()
 
     def get_addresses(self, version, shard):
         return [f"127.0.0.1:{server.http.port}" for server in self.cluster.servers if server.loaded.shard == shard]
@@ -101,7 +100,7 @@ class Server:
 class Cluster:
     def __init__(self, directory, session, stack):
         self.directory, self.session, self.stack, self.servers = directory, session, stack, []
-        self.version_limit, self.live_bytes = 16 << 30, 8 << 30  # Of the servers that start later.
+        self.live_limits = LiveLimits()  # Of the servers that start later.
         self.manifest = write_graph(GRAPH, directory, 2)
         self.engine, self.event_weights = LocalEngine(self.manifest, directory), self.manifest.event_weights
 

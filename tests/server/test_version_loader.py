@@ -17,7 +17,7 @@ async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(
     tailer = AsyncMock(subscribe=lambda *_: Mock(run=lambda _: asyncio.Event().wait(), caught_up=AsyncMock()))
     host = version_loader.VersionLoader(ServingConfig(), AsyncMock(), tailer, Mock(tasks=asyncio), Mock(), Mock())
     for version, feed in enumerate(feeds, 1):
-        feed.exchange.has_late_stream.return_value = False
+        feed.exchange = Mock(has_late_stream=lambda _: False)
         await host.load(version, Mock(build_id="build", shard_count=1), 0, Path("image"))
         await host.replay(version)
         await host.unload(version)

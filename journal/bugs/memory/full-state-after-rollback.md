@@ -1,5 +1,7 @@
 # limits1-4: after a rollback, a full live state got no build
 
+Superseded by [the ring](../../decisions/live/event-ring.md), which serves the later events.
+
 **Found by** an independent model-run test of the servers' memory rules (limits1-4).
 
 **Symptom.** A peak of 200,000 new users after a rollback left `pool_degraded` set until the scheduled build.

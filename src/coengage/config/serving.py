@@ -28,7 +28,7 @@ class ServingConfig(Section):
     memory: MemoryLimit = "100%"
     """A server's memory limit: a size, or a share of its machine or cgroup. `up` and `init` set it on shared hosts."""
     live_memory: ByteSize | None = Field(default=None, ge=64 << 20, le=MAX_LIVE_MEMORY)
-    """Limit on a server's live events per version, 64MiB to 64GiB. Unset, it follows `memory`."""
+    """Limit on a version's ring of live events, 64MiB to 64GiB. Unset, it follows `memory`."""
     resident_versions: int | None = Field(default=None, ge=1, le=2)
     """How many versions a server's graph memory must hold. Unset, it becomes 1 once every shard has 4 replicas."""
     replicated_memory: ByteSize | None = None

@@ -13,8 +13,31 @@ _MIN_LIVE_BYTES = 128 << 20
 _BUFFER_BYTES = 128 << 20  # Of the main process, for writes and replays.
 _SLACK_SHARE = 0.1  # For peaks of buffers, page tables and the page cache.
 _LIVE_SHARE, _MAX_LIVE_SHARE = 1 / 8, 1 / 2
-EVENT_SHARE = 0.75  # Of a version's live memory. The rest stays available for hides and upserts.
+_RING_SHARE = 1 / 2  # Of a version's live memory. Item IDs and the changes of attributes get a quarter each.
+_MAX_REGISTERED_SHARE = 3 / 4
+BUILD_FILL = 3 / 4  # Of the ring, or of the room for new item IDs: a server then requests a build.
 _TOLERANCE = 1.05  # The processes' size differs a little at each start. A version's excess takes live memory.
+
+
+class LiveSizes(NamedTuple):
+    ring_bytes: int
+    item_bytes: int  # For the IDs of new, registered and hidden items.
+    attribute_bytes: int
+
+
+class LiveLimits(NamedTuple):
+    """The memory of one version's live state, without the tables whose size follows from the graph."""
+
+    total_bytes: int = 16 << 30
+    max_ring_bytes: int = MAX_LIVE_MEMORY
+
+    def divide_memory(self, registered_bytes: int = 0) -> LiveSizes:
+        """`registered_bytes` is what the IDs of the version's registered items need."""
+        registered_bytes = min(registered_bytes, int(_MAX_REGISTERED_SHARE * self.total_bytes))
+        free_bytes = self.total_bytes - registered_bytes
+        ring_bytes = min(int(_RING_SHARE * free_bytes), self.max_ring_bytes)
+        other_bytes = (free_bytes - ring_bytes) // 2
+        return LiveSizes(ring_bytes, registered_bytes + other_bytes, other_bytes)
 
 
 class MemoryDivision(NamedTuple):
@@ -24,7 +47,7 @@ class MemoryDivision(NamedTuple):
     process_bytes: int
     live_bytes: int
     graph_bytes: int
-    max_event_bytes: int  # Of one version, however much memory its files leave.
+    max_ring_bytes: int  # Of one version, however much memory its files leave.
 
     def count_halves(self, version_bytes: int) -> int:
         """Return the halves that a version takes. Raise UnavailableError if it exceeds both."""
@@ -39,15 +62,18 @@ class MemoryDivision(NamedTuple):
         """Return the bytes of the halves that a version takes."""
         return self.count_halves(version_bytes) * (self.graph_bytes + self.live_bytes) // 2
 
+    def get_live_limits(self, version_bytes: int) -> LiveLimits:
+        return LiveLimits(self.get_version_limit(version_bytes) - version_bytes, self.max_ring_bytes)
+
     def is_overcommitted(self) -> bool:
         return self.process_bytes + self.live_bytes + self.graph_bytes > (1 - _SLACK_SHARE) * self.limit
 
 
-def divide_memory(limit: int, process_bytes: int, event_bytes: int | None = None) -> MemoryDivision:
-    """`event_bytes` is `serving.live_memory`."""
+def divide_memory(limit: int, process_bytes: int, ring_bytes: int | None = None) -> MemoryDivision:
+    """`ring_bytes` is `serving.live_memory`."""
     process_bytes += _BUFFER_BYTES
-    requested_bytes = min(2 * (event_bytes or 0) / EVENT_SHARE, _MAX_LIVE_SHARE * limit)
+    requested_bytes = min(2 * (ring_bytes or 0) / _RING_SHARE, _MAX_LIVE_SHARE * limit)
     live_bytes = int(max(requested_bytes, _LIVE_SHARE * limit, _MIN_LIVE_BYTES))
     graph_bytes = max(int((1 - _SLACK_SHARE) * limit) - process_bytes - live_bytes, MIN_GRAPH_BYTES)
-    max_event_bytes = int(event_bytes or min(2 * live_bytes, MAX_LIVE_MEMORY))
-    return MemoryDivision(limit, process_bytes, live_bytes, graph_bytes, max_event_bytes)
+    max_ring_bytes = int(ring_bytes or min(2 * live_bytes, MAX_LIVE_MEMORY))
+    return MemoryDivision(limit, process_bytes, live_bytes, graph_bytes, max_ring_bytes)

@@ -29,7 +29,6 @@ from coengage.live.item_queues import (
     write_staged_entries,
 )
 from coengage.live.items import (
-    find_new_key,
     intern_new_item,
     is_bit_set,
     prefetch_new_items,
@@ -69,6 +68,7 @@ class Activity(Struct):
     cluster: UInt32  # With IN_VERSION, the item's number of users in the version instead.
     acknowledged_at: UInt32  # Unix seconds.
     event_time: UInt32
+    number: UInt32  # Of the event, or of the removed one, among all rows that the writer has applied. It wraps.
     flags: UInt8
     stripe: UInt8
     pool_level: UInt8  # 0 if it doesn't affect the pool.
@@ -186,8 +186,7 @@ def translate_keys(live: LiveState, keys: Array[UInt32], new_ids: Bytes) -> None
             prefetch_new_items(live.items, new_ids, min(new_count - number, _GROUP_LENGTH))
         while not known_count <= keys[row] < NO_INDEX:
             row += 1
-        is_refused = live.status.refuses_new_items
-        keys[row] = find_new_key(live.items, new_ids) if is_refused else intern_new_item(live.items, new_ids)
+        keys[row] = intern_new_item(live.items, new_ids)
         new_ids = new_ids[get_encoded_size(new_ids) :]
         if keys[row] == NO_INDEX:
             live.status.has_dropped_events = True

@@ -86,7 +86,6 @@ class ActivityLog:
 
     def __init__(self, live: LiveState, shard_count: int) -> None:
         self.complete_offset = 0  # All activities up to this offset have been appended.
-        self.lacks_events = False  # Some events were not passed to the writer.
         self.has_unknown_types = False  # The writer has skipped such events after the log cut.
         self._live = live
         self._event_counts = allocate_array(UInt32, live.items.known_count + len(live.items.new_positions))
@@ -107,12 +106,6 @@ class ActivityLog:
     def get_size(self) -> int:
         with self._lock:
             return self._sizes.total()
-
-    def get_expired_size(self) -> int:
-        """Return the bytes of removals, and of activities before the pool window. A new version has neither."""
-        first_minute = (self._live.clock.now_ms // 1000 - self._live.pool.window) // 60
-        with self._lock:
-            return sum(size for minute, size in self._sizes.items() if minute < first_minute)
 
     def append_block(self, block: ActivityBlock) -> None:
         """Append activities that are ordered by offset. Those without an effect are dropped."""
@@ -183,11 +176,10 @@ class ActivityLog:
         new_count = np.count_nonzero((key_values >= live.items.known_count) & (key_values != NO_INDEX))
         new_ids = np.empty(MAX_ENCODED_SIZE * new_count + COPY_SIZE, np.uint8)
         size = write_new_ids(live.items, Array(UInt32, keys), Array(UInt8, new_ids))
-        is_full = live.users.arena.usage.is_full or live.items.new_keys.arena.usage.is_full
         return ActivityFrame(
             end_offset=max(end_offset, after_offset),
             is_last=end_offset == self.complete_offset,
-            has_dropped_events=self.lacks_events or (live.status.has_dropped_events and is_full),
+            has_dropped_events=live.status.has_dropped_events and live.items.new_keys.arena.usage.is_full,
             has_unknown_types=self.has_unknown_types,
             start_checksum=start_checksum,
             end_checksum=end_checksum,

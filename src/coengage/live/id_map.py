@@ -39,6 +39,12 @@ _NODE_SIZE = get_size(MapNode)
 _view_node = define_view(MapNode)
 
 
+def count_buckets(size: int, bucket_type: type) -> int:
+    """Return a power of two for nodes of `size` bytes in all. A large table is rarely full, so it gets fewer."""
+    bucket_bytes = max(min(size // 32, 16 << 20), size // 128)
+    return 1 << (bucket_bytes // get_size(bucket_type) >> 1).bit_length()
+
+
 @compile_inline
 def allocate_bytes(arena: Arena, size: int) -> int:
     """Return the position of `size` zero bytes, or NO_POSITION if the arena is full."""
@@ -88,14 +94,10 @@ def prefetch_bucket(id_map: IdMap, id_hash: int) -> None:
 
 
 @compile_inline
-def prefetch_position(arena: Arena, position: int) -> None:
-    prefetch_element(arena.data, ALIGNMENT * position)
-    prefetch_element(arena.data, ALIGNMENT * position + CACHE_LINE_SIZE)
-
-
-@compile_inline
 def prefetch_first_node(id_map: IdMap, id_hash: int) -> None:
-    prefetch_position(id_map.arena, id_map.buckets[_get_bucket(id_map, id_hash)])
+    offset = ALIGNMENT * id_map.buckets[_get_bucket(id_map, id_hash)]
+    prefetch_element(id_map.arena.data, offset)
+    prefetch_element(id_map.arena.data, offset + CACHE_LINE_SIZE)
 
 
 @compile_helper

@@ -23,11 +23,14 @@ class ItemTotals(Struct):
     new_count: int
     blocked_count: int
     change_count: int  # Of `blocked`.
-    unhidden_bytes: int  # Of the IDs that hides have added, less those of the hidden new items.
+    hidden_bytes: int  # Of the hidden new items' nodes.
 
 
 class LiveItems(Struct):
-    """A new item's key is `known_count` plus its number, and has a meaning only on this server."""
+    """A new item's key is `known_count` plus its number, and has a meaning only on this server.
+
+    Keys are never reused. Once the arena of `new_keys` is full, no further item gets one.
+    """
 
     known_count: int
     totals: ItemTotals
@@ -55,16 +58,21 @@ def find_new_key(items: LiveItems, encoded_id: Bytes) -> int:
     return NO_INDEX if position == NO_POSITION else get_node(items.new_keys, position).value
 
 
+@compile_inline
+def prefetch_new_item(items: LiveItems, id_hash: int, is_bucket_cached: bool) -> None:
+    if is_bucket_cached:
+        prefetch_first_node(items.new_keys, id_hash)
+    else:
+        prefetch_bucket(items.new_keys, id_hash)
+
+
 @compile_helper
 def prefetch_new_items(items: LiveItems, encoded_ids: Bytes, count: int) -> None:
     """Prefetch what `find_new_key` reads for `count` consecutive IDs."""
     for are_buckets_cached in (False, True):
         encoded_id = encoded_ids
         for _ in range(count):
-            if are_buckets_cached:
-                prefetch_first_node(items.new_keys, hash_id(encoded_id))
-            else:
-                prefetch_bucket(items.new_keys, hash_id(encoded_id))
+            prefetch_new_item(items, hash_id(encoded_id), are_buckets_cached)
             encoded_id = encoded_id[get_encoded_size(encoded_id) :]
 
 

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from coengage.core.memory_division import LiveLimits
 from coengage.index.shard_files import ShardFiles
 from coengage.jit.memory import (
     HUGE_PAGE_SIZE,
@@ -20,38 +21,27 @@ from coengage.live.counters import (
     Counters,
     LiveClock,
 )
-from coengage.live.id_map import MAX_ARENA_SIZE, Arena, ArenaUsage, IdMap
+from coengage.live.id_map import ALIGNMENT, MAX_ARENA_SIZE, Arena, ArenaUsage, IdMap, count_buckets
 from coengage.live.item_queues import (
     ItemQueues,
 )
 from coengage.live.items import MAX_NEW_ITEM_COUNT, ItemTotals, LiveItems
 from coengage.live.pool import Pool
 from coengage.live.pool_history import PoolHistory
-from coengage.live.table_layout import create_tables, describe_tables, round_up_to_power_of_two
-from coengage.retrieval.attributes.store import Attributes, create_attributes, describe_layout
+from coengage.live.table_layout import create_tables, describe_tables
+from coengage.live.users import LiveUsers, create_users, describe_user_layout
+from coengage.retrieval.attributes.store import Attributes, create_attributes, describe_layout, measure_registered_items
 
-DEFAULT_LIVE_BYTES = 8 << 30
-MIN_ITEM_ARENA_SIZE = 8 << 30  # Every version holds all registered and hidden IDs, so `live_bytes` doesn't limit them.
-_ARENA_BYTES_PER_BUCKET = 2048
-_MIN_BYTES_PER_NEW_ITEM = 16
+_ARENA_SHARE = 7 / 8  # Of the item IDs' memory. Their buckets and positions take the rest.
 
 
 class LiveStatus(Struct):
     inexact_item_count: int  # The number of `CountErrors.inexact_keys`.
-    # Or upserts, for lack of memory on this server, or on one whose activities it applies.
-    has_dropped_events: bool
-    refuses_new_items: bool  # Activities may not add item keys, because memory is short.
+    has_dropped_events: bool  # Their items got no key on this server, or on one whose activities it applies.
     has_deleted_users: bool
-    has_inexact_removal: bool  # A deletion needs history entries that a graph of an earlier release lacks.
+    has_inexact_removal: bool  # A deletion needs overwritten events, or history entries that an earlier release lost.
     has_unknown_types: bool  # The build, this server, or one whose activities it applies has skipped an unknown type.
     is_rebuilding: bool  # The activities of all shards are being applied again.
-
-
-class UserActivity(Struct):
-    """A count of a user's events, which halves in each period."""
-
-    count: UInt32
-    period: UInt32
 
 
 class LiveState(Struct):
@@ -63,45 +53,37 @@ class LiveState(Struct):
     item_queues: ItemQueues
     items: LiveItems
     attributes: Attributes
-    users: IdMap  # From this shard's user IDs to their newest EventBlock.
+    users: LiveUsers
     deleted_users: Bytes  # A bitmap by index.
-    # By index minus `first_user_index`, from the events that the version has read. They need no EventBlock.
-    read_activities: Array[UserActivity]
-    first_user_index: int
 
 
 def map_live_state(
-    files: ShardFiles, shard: int, path: Path | None, pool_window: float, live_bytes: int
+    files: ShardFiles, shard: int, path: Path | None, pool_window: float, limits: LiveLimits
 ) -> tuple[LiveState, list[NDArray[np.uint8]]]:
     """Return the state in the file at `path`, or else in private memory, and the regions to prefault."""
     user_boundaries, item_count = files.common["user_boundaries"].tolist(), files.item_count
-    user_count, arena_size = user_boundaries[shard + 1] - user_boundaries[shard], min(live_bytes, MAX_ARENA_SIZE)
-    bucket_count = arena_size // _ARENA_BYTES_PER_BUCKET
-    item_arena_size = max(arena_size, MIN_ITEM_ARENA_SIZE)
-    new_item_count = min(item_arena_size // _MIN_BYTES_PER_NEW_ITEM, MAX_NEW_ITEM_COUNT)
-    user_bucket_count = round_up_to_power_of_two(max(bucket_count, user_count // 2))
-    attribute_layout = describe_layout(files, item_count + new_item_count, live_bytes)
+    sizes = limits.divide_memory(measure_registered_items(files))
+    item_arena_size = min(int(_ARENA_SHARE * sizes.item_bytes), MAX_ARENA_SIZE)
+    new_item_count = min(item_arena_size // ALIGNMENT, MAX_NEW_ITEM_COUNT)
+    attribute_layout = describe_layout(files, item_count + new_item_count, sizes.attribute_bytes)
     layout: dict[str, tuple[Any, int, int]] = {  # Element type, length, and the length that is accessed densely.
         **attribute_layout,
         **describe_tables(files, pool_window),
-        "user_buckets": (UInt32, user_bucket_count, user_bucket_count if 64 * user_count > user_bucket_count else 0),
-        "item_buckets": (UInt32, round_up_to_power_of_two(item_arena_size // _ARENA_BYTES_PER_BUCKET), 0),
+        **describe_user_layout(user_boundaries[shard + 1] - user_boundaries[shard], sizes.ring_bytes),
+        "item_buckets": (UInt32, count_buckets(item_arena_size, UInt32), 0),
         "new_positions": (UInt32, new_item_count, 0),
         **dict.fromkeys(("hidden", "orphaned"), (UInt8, (item_count + new_item_count) // 8 + 4, 0)),
         "blocked": (UInt8, (item_count + new_item_count) // 8 + 4, item_count // 8),  # Read for each result.
         "deleted_users": (UInt8, user_boundaries[-1] // 8 + 1, 0),
         **{struct.__name__: (struct, 1, 0) for struct in (LiveClock, LiveStatus, ArenaUsage, ItemTotals)},
-        "arena": (UInt8, arena_size, 0),
-        "item_usage": (ArenaUsage, 1, 0),
         "item_arena": (UInt8, item_arena_size, 0),
-        "read_activities": (UserActivity, user_count + 1, 0),
     }
     regions = _map_regions(
         {name: get_size(element) * np.array(lengths) for name, (element, *lengths) in layout.items()}, path
     )
     arrays: dict[str, Array[Any]] = {name: Array(layout[name][0], region) for name, region in regions.items()}
-    arena, clock = Arena(data=arrays["arena"], usage=ArenaUsage(regions["ArenaUsage"])), LiveClock(regions["LiveClock"])
-    item_arena = Arena(data=arrays["item_arena"], usage=ArenaUsage(regions["item_usage"]))
+    clock = LiveClock(regions["LiveClock"])
+    item_arena = Arena(data=arrays["item_arena"], usage=ArenaUsage(regions["ArenaUsage"]))
     state = LiveState(
         clock=clock,
         status=LiveStatus(regions["LiveStatus"]),
@@ -113,10 +95,8 @@ def map_live_state(
             **{name: arrays[name] for name in ("new_positions", "hidden", "orphaned", "blocked")},
         ),
         attributes=create_attributes(files, arrays),
-        users=IdMap(arena=arena, buckets=arrays["user_buckets"]),
+        users=create_users(arrays, user_boundaries[shard]),
         deleted_users=arrays["deleted_users"],
-        read_activities=arrays["read_activities"],
-        first_user_index=user_boundaries[shard],
     )
     # The attributes span so many addresses that a search for their resident pages would be slow.
     return state, [region for name, region in regions.items() if name not in attribute_layout]
@@ -135,6 +115,5 @@ def _map_regions(sizes: dict[str, NDArray[np.int64]], path: Path | None) -> dict
     if previous_size == 0:  # Later mappings get the file's huge pages without a request.
         for (_, dense_size), offset in zip(sizes.values(), offsets, strict=False):
             allocate_huge_pages(memory[offset:][: round(dense_size / HUGE_PAGE_SIZE) * HUGE_PAGE_SIZE])
-            # Without huge pages, these pages would otherwise count as free live memory until their first use.
-            memory[offset:][: dense_size : mmap.PAGESIZE].sum()
+            memory[offset:][: dense_size : mmap.PAGESIZE].sum()  # Without huge pages, this allocates them.
     return {name: memory[offset:][:size] for (name, (size, _)), offset in zip(sizes.items(), offsets, strict=False)}

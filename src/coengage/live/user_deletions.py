@@ -11,26 +11,24 @@ from coengage.live.activities import (
     REMOVAL,
     TRUNCATED,
 )
-from coengage.live.id_map import NO_POSITION, Arena, find_position, get_node
 from coengage.live.items import set_bit
 from coengage.live.pool import MAX_POOL_LEVEL, get_uncoded_cluster
-from coengage.live.user_events import (
-    get_block,
-    get_block_events,
-    get_block_keys,
-)
+from coengage.live.ring import NO_POSITION
+from coengage.live.user_events import read_block
 from coengage.live.user_updates import UserWriter, add_activity, find_history_item, has_inferred_cluster
-from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster
+from coengage.live.users import clear_user
+from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster, has_lost_events
 
 _POOL_REMOVAL_COUNT = 2  # Per user, at most.
 
 
 @compile_helper
-def _count_removals(arena: Arena, profile: Profile) -> int:
+def _count_removals(profile: Profile) -> int:
     count = _POOL_REMOVAL_COUNT + view_history_header(profile.history, 0).item_count
     position = profile.block_position
     while position != NO_POSITION:
-        count, position = count + get_block(arena, position).length, get_block(arena, position).previous_position
+        _, events, position = read_block(profile.ring, position)
+        count += len(events)
     return count
 
 
@@ -44,36 +42,36 @@ def _add_pool_removal(writer: UserWriter, profile: Profile, cluster: int, flags:
 @compile_helper
 def _add_removals(writer: UserWriter, profile: Profile) -> None:
     live, position, history = writer.live, profile.block_position, profile.history
-    arena, header = live.users.arena, view_history_header(history, 0)
+    header = view_history_header(history, 0)
     flags = INFERRED_CLUSTER if has_inferred_cluster(live, profile) else 0
-    _add_pool_removal(writer, profile, get_home_cluster(live, profile), flags)
-    flags = TRUNCATED if header.is_truncated else 0
+    _add_pool_removal(writer, profile, get_home_cluster(profile), flags)
+    flags = TRUNCATED if header.is_truncated or has_lost_events(profile) else 0
     _add_pool_removal(writer, profile, get_uncoded_cluster(live.pool, profile.id_hash), flags)
     for row in range(header.item_count):
         add_activity(writer, profile, get_history_items(history)[row], REMOVAL | IN_VERSION)
     while position != NO_POSITION:
-        for row in range(get_block(arena, position).length):
-            key, event = get_block_keys(arena, position)[row], get_block_events(arena, position)[row]
+        keys, events, position = read_block(profile.ring, position)
+        for row in range(len(events)):
+            key, event = keys[row], events[row]
             is_pair = event.level != 0 and find_history_item(history, key) < 0
             activity = add_activity(writer, profile, key, REMOVAL | FIRST_OF_PAIR if is_pair else REMOVAL)
             activity.event_time, activity.count_level = event.count_time, event.count_level
-        position = get_block(arena, position).previous_position
+            activity.number = event.number
 
 
 @compile_entry
 def delete_users(writer: UserWriter, user_ids: Bytes, activity_ends: Array[int]) -> tuple[int, int]:
     """Delete a user per element of `activity_ends` until the output is full. Return their count and their IDs' size."""
-    live, user, profile, size = writer.live, writer.lookups[0], writer.profiles[0], 0
+    live, user, profile, size = writer.live, writer.block.lookups[0], writer.profiles[0], 0
     live.status.has_deleted_users = True
     for row in range(len(activity_ends)):
-        id_size = find_profiles(writer.graph, live, user_ids[size:], writer.lookups[:1], writer.profiles)
-        if writer.activity_count + _count_removals(live.users.arena, profile) > len(writer.activities):
+        id_size = find_profiles(writer.graph, live, user_ids[size:], writer.block.lookups[:1], writer.profiles)
+        if writer.activity_count + _count_removals(profile) > len(writer.activities):
             return row, size
         size += id_size
         _add_removals(writer, profile)
         if user.index != NO_INDEX:
             set_bit(live.deleted_users, user.index, True)
-        if profile.block_position != NO_POSITION:
-            get_node(live.users, find_position(live.users, user.encoded_id, user.id_hash)).value = NO_POSITION
+        clear_user(live.users, user)
         activity_ends[row] = writer.activity_count
     return len(activity_ends), size

@@ -1,24 +1,25 @@
-"""Each user's events since the log cut, as linked lists of blocks from the newest to the oldest.
+"""Each user's events since the log cut, as linked lists of blocks in a ring, from the newest to the oldest.
 
 A block is an EventBlock, `capacity` item keys, and as many LiveEvent records, in order of arrival.
 """
 
-from coengage.index.formats import NO_INDEX
-from coengage.index.tables import Lookup
-from coengage.jit.arrays import as_uint32, copy_elements, define_cast, define_view, order_memory
+from coengage.jit.arrays import as_uint32, define_cast, define_view, order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
+from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Struct, UInt8, UInt16, UInt32, get_size
 from coengage.jit.vectors import LANE_COUNT, find_first_lane, load_vector
-from coengage.live.id_map import (
+from coengage.live.ring import (
+    LOST_POSITION,
+    MAX_ALLOCATION_SIZE,
     NO_POSITION,
-    Arena,
-    IdMap,
-    add_node,
-    allocate_bytes,
-    find_position,
-    get_bytes,
-    get_node,
+    Ring,
+    accepts_writes,
+    allocate_position,
+    get_ring_bytes,
+    is_retained,
+    prefetch_allocation,
 )
+from coengage.live.users import LiveUser
 
 _MIN_BLOCK_CAPACITY = 4
 _MAX_BLOCK_CAPACITY = 128
@@ -28,15 +29,12 @@ MAX_LIVE_EVENTS = MAX_BLOCK_COUNT * _MAX_BLOCK_CAPACITY
 
 
 class EventBlock(Struct):
-    previous_position: UInt32
-    capacity: UInt16
-    length: UInt16
-    # These cover the earlier blocks too.
-    max_time_ms: int
-    max_level: UInt32
-    inferred_code: UInt32  # The cluster of the user's first item that has one.
-    activity: UInt32
-    activity_period: UInt32
+    previous_position: int
+    oldest_position: int  # Of the list's first block.
+    max_time: UInt32  # Unix seconds, rounded up. This and `max_level` cover the earlier blocks too.
+    max_level: UInt16
+    capacity: UInt8
+    length: UInt8
 
 
 class LiveEvent(Struct):
@@ -48,11 +46,14 @@ class LiveEvent(Struct):
     # What the event added to the item's counters, and at which Unix time.
     count_level: UInt8
     count_time: UInt32
+    number: UInt32  # As in Activity.
 
 
 _HEADER_SIZE = get_size(EventBlock)
-_EVENT_SIZE = get_size(UInt32) + get_size(LiveEvent)
+_KEY_SIZE = get_size(UInt32)
+_EVENT_SIZE = _KEY_SIZE + get_size(LiveEvent)
 _view_block, _as_events = define_view(EventBlock), define_cast(Array[LiveEvent])
+assert _HEADER_SIZE + _EVENT_SIZE * 0xFF < MAX_ALLOCATION_SIZE
 
 
 @compile_inline
@@ -61,26 +62,48 @@ def get_event_time_ms(event: LiveEvent) -> int:
 
 
 @compile_inline
-def find_newest_block(users: IdMap, user: Lookup) -> int:
-    """Return the block's position, or NO_POSITION."""
-    position = get_node(users, find_position(users, user.encoded_id, user.id_hash)).value
+def get_block(ring: Ring, position: int) -> EventBlock:
+    return _view_block(get_ring_bytes(ring, position), 0)
+
+
+@compile_inline
+def read_block(ring: Ring, position: int) -> tuple[Array[UInt32], Array[LiveEvent], int]:
+    """Return the keys, the events and the previous block's position. An overwritten block has none of these.
+
+    Only the events end at the block's length. The keys extend further, so that a vector can be loaded from any.
+    """
+    data = get_ring_bytes(ring, position)
+    block, keys = _view_block(data, 0), as_uint32(data[_HEADER_SIZE:])
+    events, previous_position = _as_events(keys[block.capacity :])[: block.length], block.previous_position
+    return (keys, events, previous_position) if is_retained(ring, position) else (keys, events[:0], NO_POSITION)
+
+
+@compile_inline
+def prefetch_block(ring: Ring, position: int, is_newest: bool) -> int:
+    """Prefetch the keys of a block whose header is cached, and then the previous block. Return that one's position."""
+    data = get_ring_bytes(ring, position)
+    block = _view_block(data, 0)
+    for offset in range(
+        2 * CACHE_LINE_SIZE, _HEADER_SIZE + _KEY_SIZE * block.length + CACHE_LINE_SIZE, CACHE_LINE_SIZE
+    ):
+        prefetch_element(data, offset)
+    if is_newest:  # The newest events, and the memory of the next.
+        end = _HEADER_SIZE + _KEY_SIZE * block.capacity + (_EVENT_SIZE - _KEY_SIZE) * block.length
+        prefetch_element(data, end - CACHE_LINE_SIZE // 2)
+        prefetch_element(data, end + _EVENT_SIZE)
+    if block.previous_position > NO_POSITION:
+        prefetch_allocation(ring, block.previous_position)
+    return block.previous_position
+
+
+@compile_inline
+def read_oldest_position(ring: Ring, position: int) -> int:
+    """Return the position whose expiry makes the list at `position` incomplete, or NO_POSITION for an empty list."""
+    if position == NO_POSITION:
+        return NO_POSITION
     order_memory()
-    return position
-
-
-@compile_inline
-def get_block(arena: Arena, position: int) -> EventBlock:
-    return _view_block(get_bytes(arena, position), 0)
-
-
-@compile_inline
-def get_block_keys(arena: Arena, position: int) -> Array[UInt32]:
-    return as_uint32(get_bytes(arena, position)[_HEADER_SIZE:])
-
-
-@compile_inline
-def get_block_events(arena: Arena, position: int) -> Array[LiveEvent]:
-    return _as_events(get_block_keys(arena, position)[get_block(arena, position).capacity :])
+    oldest_position = get_block(ring, position).oldest_position
+    return oldest_position if is_retained(ring, position) else LOST_POSITION
 
 
 @compile_inline
@@ -94,57 +117,52 @@ def find_key(keys: Array[UInt32], start: int, end: int, key: int) -> int:
 
 
 @compile_helper
-def find_live_event(arena: Arena, position: int, key: int) -> tuple[int, int]:
-    """Return the block and the row of a list's newest event with `key`, or NO_POSITION."""
+def find_live_event(ring: Ring, position: int, key: int, fingerprint: int) -> tuple[int, int, bool]:
+    """Return the block and the row of the newest event with `key`, and whether any such event has `fingerprint`."""
+    newest_position, newest_row = NO_POSITION, 0
     for _ in range(MAX_BLOCK_COUNT):
         if position == NO_POSITION:
             break
-        length, keys, newest_row = get_block(arena, position).length, get_block_keys(arena, position), -1
-        order_memory()
-        row = find_key(keys, 0, length, key)
-        while row < length:
-            newest_row, row = row, find_key(keys, row + 1, length, key)
-        if newest_row >= 0:
-            return position, newest_row
-        position = get_block(arena, position).previous_position
-    return NO_POSITION, 0
+        keys, events, previous_position = read_block(ring, position)
+        row = find_key(keys, 0, len(events), key)
+        while row < len(events):
+            if events[row].fingerprint == fingerprint:
+                return position, row, True
+            if newest_position in (NO_POSITION, position):
+                newest_position, newest_row = position, row
+            row = find_key(keys, row + 1, len(events), key)
+        position = previous_position
+    return newest_position, newest_row, False
 
 
 @compile_helper
-def reserve_row(arena: Arena, position: int) -> int:
-    """Return a list's newest block at `position` if it has room, else a new one, or NO_POSITION if memory is full."""
-    old_block = get_block(arena, position)
-    if position != NO_POSITION and old_block.length < old_block.capacity:
-        return position
-    capacity = _MIN_BLOCK_CAPACITY if position == NO_POSITION else min(2 * old_block.capacity, _MAX_BLOCK_CAPACITY)
-    new_position = allocate_bytes(arena, _HEADER_SIZE + _EVENT_SIZE * capacity)
-    if new_position != NO_POSITION:
-        block = get_block(arena, new_position)
-        block.inferred_code = NO_INDEX
-        if position != NO_POSITION:
-            copy_elements(get_bytes(arena, new_position), get_bytes(arena, position), _HEADER_SIZE)
-        block.previous_position, block.capacity, block.length = position, capacity, 0
-        order_memory()
-    return new_position
-
-
-@compile_helper
-def reserve_event(users: IdMap, user: Lookup, position: int) -> int:
-    """Like `reserve_row`, for the user's engagements."""
-    new_position = reserve_row(users.arena, position)
-    if new_position not in (position, NO_POSITION):
-        node_position = find_position(users, user.encoded_id, user.id_hash)
-        if node_position != NO_POSITION:
-            get_node(users, node_position).value = new_position
-        elif add_node(users, user.encoded_id, user.id_hash, new_position) == NO_POSITION:
-            return NO_POSITION
-    return new_position
+def _add_block(ring: Ring, user: LiveUser) -> None:
+    previous_position = user.block_position
+    oldest_position, capacity, max_time, max_level = previous_position, _MIN_BLOCK_CAPACITY, 0, 0
+    if is_retained(ring, previous_position):
+        previous = get_block(ring, previous_position)
+        oldest_position, max_time, max_level = previous.oldest_position, previous.max_time, previous.max_level
+        capacity = min(max(2 * previous.length, _MIN_BLOCK_CAPACITY), _MAX_BLOCK_CAPACITY)
+    position = allocate_position(ring, _HEADER_SIZE + _EVENT_SIZE * capacity)
+    block = get_block(ring, position)
+    block.previous_position, block.oldest_position = previous_position, oldest_position or position
+    block.max_time, block.max_level, block.capacity, block.length = max_time, max_level, capacity, 0
+    order_memory()
+    user.block_position = position
 
 
 @compile_inline
-def append_row(arena: Arena, position: int, key: int) -> None:
-    """Make the reserved row visible, after its LiveEvent is written."""
-    block = get_block(arena, position)
-    get_block_keys(arena, position)[block.length] = key
+def append_event(ring: Ring, user: LiveUser, key: int, time_ms: int, level: int) -> LiveEvent:
+    """Return the new event, whose other fields only the writer reads."""
+    block = get_block(ring, user.block_position)
+    if not accepts_writes(ring, user.block_position) or block.length == block.capacity:
+        _add_block(ring, user)
+        block = get_block(ring, user.block_position)
+    keys = as_uint32(get_ring_bytes(ring, user.block_position)[_HEADER_SIZE:])
+    event = _as_events(keys[block.capacity :])[block.length]
+    keys[block.length], event.level = key, level
+    event.seconds, event.milliseconds = divmod(time_ms, 1000)
+    block.max_time, block.max_level = max(block.max_time, (time_ms + 999) // 1000), max(block.max_level, level)
     order_memory()
     block.length += 1
+    return event

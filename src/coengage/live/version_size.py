@@ -9,11 +9,11 @@ from coengage.jit.types import get_size
 from coengage.live.counters import ItemCounter
 from coengage.live.item_queues import QUEUE_LENGTH
 from coengage.live.pool import BLOCK_LENGTH, STRIPE_COUNT
-from coengage.live.state import UserActivity
 from coengage.live.table_layout import MAX_COUNTER_COUNT, MAX_UNCODED_CLUSTER_COUNT, get_item_queue_count
+from coengage.live.users import LiveUser
 
 PRIVATE_BYTES_PER_ITEM = 6  # In the writer's process: the counts of an item's live events and of their shards.
-_FIXED_BYTES = 32 << 20  # The buckets of new item IDs, and the rings of evicted entries.
+_FIXED_BYTES = 32 << 20  # The rings of evicted entries.
 _POOL_ENTRY_BYTES, _QUEUE_ENTRY_BYTES = 12, 16
 
 
@@ -27,8 +27,8 @@ def estimate_table_bytes(user_count: int, item_count: int, shard_count: int) -> 
         + _QUEUE_ENTRY_BYTES * QUEUE_LENGTH * get_item_queue_count(item_count)
         + get_size(ItemCounter) * min(item_count, MAX_COUNTER_COUNT)
         + PRIVATE_BYTES_PER_ITEM * item_count
-        + item_count // 8  # The bitmap of blocked items.
-        + get_size(UserActivity) * user_count // shard_count
+        + 3 * item_count // 8  # The bitmaps of hidden, orphaned and blocked items.
+        + get_size(LiveUser) * user_count // shard_count
     )
 
 

@@ -1,7 +1,6 @@
 """Drives the engines of all shards in one process."""
 
 import itertools
-import math
 import sys
 import threading
 from collections.abc import Sequence
@@ -35,9 +34,9 @@ class LocalEngine:
     def __init__(self, manifest: Manifest, directory: Path, **shard_options: Any) -> None:
         shards = [Shard(manifest, number, directory, **shard_options) for number in range(manifest.shard_count)]
         self.engines = [Engine(shard) for shard in shards]
-        self._writers = [LiveWriter(shard, manifest.event_weights) for shard in shards]
         for shard in shards:
-            load_built_attributes(shard, math.inf)
+            load_built_attributes(shard)
+        self._writers = [LiveWriter(shard, manifest.event_weights) for shard in shards]
         self._front = self.engines[0]
         self._lock = threading.RLock()
 

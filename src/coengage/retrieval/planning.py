@@ -180,7 +180,7 @@ def choose_seeds(context: Context, batch: Batch) -> None:
     for row in range(batch.request_count + 1):
         if row < batch.request_count:
             request = batch.requests[row]
-            request.cluster = get_home_cluster(context.live, request.profile)
+            request.cluster = get_home_cluster(request.profile)
             seed_count = _resolve_listed_items(context, request, free_seeds)
             if request.options.sources & U2I2I:
                 seed_count = _append_user_seeds(context, request, free_seeds, seed_count)

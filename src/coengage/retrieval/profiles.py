@@ -7,11 +7,11 @@ from coengage.jit.arrays import prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt32
-from coengage.live.id_map import NO_POSITION, Arena, prefetch_bucket, prefetch_first_node, prefetch_position
 from coengage.live.items import is_bit_set
-from coengage.live.pool import get_uncoded_cluster
+from coengage.live.ring import NO_POSITION, Ring, is_retained, prefetch_allocation
 from coengage.live.state import LiveState
-from coengage.live.user_events import find_newest_block, get_block
+from coengage.live.user_events import prefetch_block, read_oldest_position
+from coengage.live.users import get_ring, prefetch_node, prefetch_user, read_user
 from coengage.retrieval.graph import Graph
 
 _PREFETCHED_BLOCK_COUNT = 6
@@ -23,18 +23,22 @@ class Profile(Struct):
     id_hash: int
     codes: Array[UInt32]  # Empty if the version lacks the user.
     history: Bytes
-    block_position: int  # Of the newest EventBlock, or NO_POSITION.
+    ring: Ring
+    # Of the user's newest and first EventBlock, or NO_POSITION.
+    block_position: int
+    oldest_position: int
+    prefetched_position: int
+    cluster_number: int  # As in LiveUser.
 
 
 @compile_inline
-def _prefetch_older_blocks(arena: Arena, profiles: Array[Profile]) -> None:
+def _prefetch_blocks(profiles: Array[Profile]) -> None:
     """Follow all users' lists of blocks in step, so that their cache misses overlap."""
-    for depth in range(1, _PREFETCHED_BLOCK_COUNT):
+    for depth in range(_PREFETCHED_BLOCK_COUNT):
         for row in range(len(profiles)):
-            position = profiles[row].block_position
-            for _ in range(depth):
-                position = get_block(arena, position).previous_position
-            prefetch_position(arena, position)
+            profile = profiles[row]
+            if profile.prefetched_position > NO_POSITION:
+                profile.prefetched_position = prefetch_block(profile.ring, profile.prefetched_position, depth == 0)
 
 
 @compile_helper
@@ -45,35 +49,43 @@ def find_profiles(
     size = find_nodes(graph.user_ids, encoded_ids, lookups)
     for row in range(len(lookups)):
         user = lookups[row]
-        prefetch_bucket(live.users, user.id_hash)
         if user.index != NO_INDEX and live.status.has_deleted_users and is_bit_set(live.deleted_users, user.index):
             user.index, user.codes = NO_INDEX, user.codes[:0]
+        prefetch_user(live.users, user)
         if user.index != NO_INDEX:
             prefetch_offset(find_part(graph.histories, user.index), user.index)
     for row in range(len(lookups)):
         user, profile = lookups[row], profiles[row]
-        prefetch_first_node(live.users, user.id_hash)
+        prefetch_node(live.users, user)
         profile.id_hash, profile.codes, profile.history = user.id_hash, user.codes, graph.empty_row
         if user.index != NO_INDEX:
             profile.history = get_row(find_part(graph.histories, user.index), user.index)
             for offset in range(0, _HEAD_SIZE, CACHE_LINE_SIZE):
                 prefetch_element(profile.history, offset)
     for row in range(len(lookups)):
-        profiles[row].block_position = find_newest_block(live.users, lookups[row])
-        prefetch_position(live.users.arena, profiles[row].block_position)
-        header = view_history_header(profiles[row].history, 0)
+        profile, header = profiles[row], view_history_header(profiles[row].history, 0)
+        profile.ring = get_ring(live.users, profile.id_hash)
+        profile.block_position, profile.cluster_number = read_user(live.users, lookups[row])
+        prefetch_allocation(profile.ring, profile.block_position)
         row_size = HISTORY_HEADER_SIZE + WORD_SIZE * (header.detail_count + header.item_count)
         for offset in range(_HEAD_SIZE, min(row_size + CACHE_LINE_SIZE, _MAX_PREFETCHED_SIZE), CACHE_LINE_SIZE):
-            prefetch_element(profiles[row].history, min(offset, row_size))
-    _prefetch_older_blocks(live.users.arena, profiles[: len(lookups)])
+            prefetch_element(profile.history, min(offset, row_size))
+    for row in range(len(lookups)):
+        profile = profiles[row]
+        profile.oldest_position = read_oldest_position(profile.ring, profile.block_position)
+        profile.prefetched_position = profile.block_position
+    _prefetch_blocks(profiles[: len(lookups)])
     return size
 
 
 @compile_inline
-def get_home_cluster(live: LiveState, profile: Profile) -> int:
+def get_home_cluster(profile: Profile) -> int:
     """Return the cluster from the version, else from a live item, else an uncoded one, or NO_INDEX without events."""
     cluster = get_code(profile.codes, 0)
-    if cluster != NO_INDEX or profile.block_position == NO_POSITION:
-        return cluster
-    cluster = get_block(live.users.arena, profile.block_position).inferred_code
-    return cluster if cluster != NO_INDEX else get_uncoded_cluster(live.pool, profile.id_hash)
+    return profile.cluster_number - 1 if cluster == NO_INDEX and profile.cluster_number != 0 else cluster
+
+
+@compile_inline
+def has_lost_events(profile: Profile) -> bool:
+    """Return whether the ring has overwritten any of the user's events. Call this after reading them."""
+    return profile.oldest_position != NO_POSITION and not is_retained(profile.ring, profile.oldest_position)

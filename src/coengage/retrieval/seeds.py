@@ -16,21 +16,19 @@ from coengage.index.histories import (
     view_history_header,
 )
 from coengage.index.strengths import STRENGTHS
-from coengage.jit.arrays import order_memory
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Float32, Struct, UInt32
 from coengage.jit.vectors import LANE_COUNT, find_last_lane
-from coengage.live.id_map import NO_POSITION, prefetch_position
+from coengage.live.ring import NO_POSITION, is_retained, prefetch_allocation
 from coengage.live.state import LiveState
 from coengage.live.user_events import (
     MAX_BLOCK_COUNT,
     MAX_LIVE_EVENTS,
     find_key,
     get_block,
-    get_block_events,
-    get_block_keys,
     get_event_time_ms,
+    read_block,
 )
 from coengage.retrieval.profiles import Profile
 
@@ -108,26 +106,21 @@ def _sum_newer_strengths(engagements: Array[Engagement], known_count: int, time_
 @compile_helper
 def _collect_engagements(selector: SeedSelector, live: LiveState, profile: Profile) -> int:
     """Collect the live items, without blocks that can hold no seed. Return their number."""
-    arena, engagements, history = live.users.arena, selector.engagements, view_history_header(profile.history, 0)
+    ring, engagements, history = profile.ring, selector.engagements, view_history_header(profile.history, 0)
     position, count, rank_limit = profile.block_position, 0, max(len(selector.rank_weights), MAX_QUEUE_SEEDS)
     for _ in range(MAX_BLOCK_COUNT):
         if position == NO_POSITION:
             break
-        block, keys, events = (
-            get_block(arena, position),
-            get_block_keys(arena, position),
-            get_block_events(arena, position),
-        )
-        length, position = block.length, block.previous_position
-        order_memory()
-        prefetch_position(arena, position)
+        keys, events, previous_position = read_block(ring, position)
+        block, start = get_block(ring, position), count
+        prefetch_allocation(ring, previous_position)
         if count >= rank_limit:
             newer_strength = _sum_newer_strengths(
-                engagements[:count], live.items.known_count, max(block.max_time_ms, 1000 * history.newest_time)
+                engagements[:count], live.items.known_count, 1000 * max(block.max_time, history.newest_time)
             )
-            if newer_strength >= rank_limit * STRENGTHS[max(block.max_level, history.max_level)]:
+            if newer_strength >= rank_limit * STRENGTHS[max(block.max_level & LEVEL_MASK, history.max_level)]:
                 break
-        for row in range(length - 1, -1, -1):
+        for row in range(len(events) - 1, -1, -1):
             engagement, key, level = engagements[count], keys[row], events[row].level
             engagement.time_ms, engagement.key, engagement.level, selector.live_keys[count] = (
                 get_event_time_ms(events[row]),
@@ -136,6 +129,7 @@ def _collect_engagements(selector: SeedSelector, live: LiveState, profile: Profi
                 key,
             )
             count += level != 0
+        count, position = count if is_retained(ring, position) else start, previous_position
     _sort_by_time(engagements, count)
     return count
 
@@ -158,9 +152,7 @@ def select_seeds(selector: SeedSelector, live: LiveState, profile: Profile, seed
     """Write up to MAX_USER_SEEDS seeds, and return their number. One more element of `seeds` is used as scratch."""
     history, engagements, rank_weights = profile.history, selector.engagements, selector.rank_weights
     live_count, header = _collect_engagements(selector, live, profile), view_history_header(history, 0)
-    max_level = max(
-        header.max_level, get_block(live.users.arena, profile.block_position).max_level if live_count else 0
-    )
+    max_level = max(header.max_level, get_block(profile.ring, profile.block_position).max_level if live_count else 0)
     live_row, history_row, seed_count, previous_time_ms = 0, 0, 0, -1
     newer_strength, total_strength, min_weight, selector.newest_count = 0.0, 0.0, 0.0, 0
     while live_row < live_count or history_row < header.detail_count:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from coengage.core.ids import get_slots, hash_rows
 from coengage.core.manifest import Manifest
+from coengage.core.memory_division import LiveLimits
 from coengage.core.rows import Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import MAX_ID_BYTES
@@ -19,7 +20,7 @@ from coengage.index.tables import Table
 from coengage.jit.memory import map_huge_pages, touch_resident_pages
 from coengage.jit.types import Array, Bytes, UInt8, UInt32
 from coengage.live.items import write_new_ids
-from coengage.live.state import DEFAULT_LIVE_BYTES, map_live_state
+from coengage.live.state import map_live_state
 from coengage.retrieval.graph import create_graph
 from coengage.retrieval.graph_reads import read_degrees, read_ids, read_lists, read_nodes
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
@@ -27,6 +28,7 @@ from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT
 WeightedIndexes = tuple[NDArray[np.uint32], NDArray[np.float64]]
 # A batch of responses whose IDs are the longest, with each byte escaped as six. Replies are smaller.
 _OUTPUT_CAPACITY = MAX_BATCH_SIZE * (MAX_COUNT + 1) * (6 * MAX_ID_BYTES + 32)
+_DEFAULT_LIVE_LIMITS = LiveLimits()
 
 
 class Shard:
@@ -38,13 +40,13 @@ class Shard:
         live_path: Path | None = None,
         *,
         pool_window: float = 900.0,
-        live_bytes: int = DEFAULT_LIVE_BYTES,
+        live_limits: LiveLimits = _DEFAULT_LIVE_LIMITS,
     ) -> None:
         """Processes share the live state by passing the same, initially empty `live_path` and the same options."""
         self.manifest, self.number = manifest, number
         self.files = ShardFiles(manifest, number, files_path)
         self.graph = create_graph(self.files)
-        self.live, self._live_regions = map_live_state(self.files, number, live_path, pool_window, live_bytes)
+        self.live, self._live_regions = map_live_state(self.files, number, live_path, pool_window, live_limits)
         self.output = map_huge_pages(_OUTPUT_CAPACITY)
         self.output_bytes: Bytes = Array(UInt8, self.output)
 

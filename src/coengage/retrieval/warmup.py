@@ -17,10 +17,12 @@ from coengage.jit.intrinsics import get_address
 from coengage.live.activities import apply_activities, translate_keys
 from coengage.live.activity_summary import summarize_activities
 from coengage.live.counters import load_item_counts
+from coengage.live.event_columns import intern_event_items, resolve_events
 from coengage.live.items import write_new_ids
 from coengage.live.pool import clear_pool
 from coengage.live.user_deletions import delete_users
 from coengage.live.user_updates import apply_user_events
+from coengage.live.users import write_ring_ends
 from coengage.live.writer import set_items_hidden
 from coengage.retrieval.attributes.matching import select_matching_rows
 from coengage.retrieval.attributes.updates import apply_attribute_rows, load_built_names, load_registered_items
@@ -35,8 +37,8 @@ from coengage.retrieval.routing import PACKED_REQUEST, route_requests
 # The groups take similar times to compile.
 KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (rank_requests,),
-    (open_batch, choose_seeds, write_nodes, write_ids, write_degrees, write_list),
-    (route_requests, write_responses, read_results, write_results),
+    (open_batch, choose_seeds, write_nodes, write_ids, write_degrees, write_list, resolve_events),
+    (route_requests, write_responses, read_results, write_results, intern_event_items, write_ring_ends),
     (apply_user_events, delete_users, set_items_hidden, write_new_ids, translate_keys),
     (apply_activities, summarize_activities, clear_pool, load_item_counts),
     (apply_attribute_rows, load_built_names, load_registered_items, select_matching_rows, lacks_records_for_terms),

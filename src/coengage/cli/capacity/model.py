@@ -19,7 +19,7 @@ from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
 from coengage.config import Config
 from coengage.core.cluster_counts import get_level_sizes
-from coengage.core.memory_division import EVENT_SHARE, MemoryDivision, divide_memory
+from coengage.core.memory_division import MemoryDivision, divide_memory
 from coengage.core.slots import SLOT_COUNT
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import WORD_SIZE
@@ -274,11 +274,10 @@ class Scenario:
 
     @property
     def live_event_limit(self) -> float:
-        """At half of it, a server requests a build. A version beyond the graph memory has none."""
+        """The size of a server's ring. A version beyond the graph memory has none."""
         if self.version_bytes > self.memory.graph_bytes:
             return 0
-        live_memory = self.memory.get_version_limit(self.version_bytes) - self.version_bytes
-        return min(max(EVENT_SHARE * (live_memory - self.recent_activity_bytes), 0), self.memory.max_event_bytes)
+        return self.memory.get_live_limits(round(self.version_bytes)).divide_memory().ring_bytes
 
     @property
     def recent_activity_bytes(self) -> float:

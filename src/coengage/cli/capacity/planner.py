@@ -10,6 +10,7 @@ from coengage.build.plan import DISK_BYTES_PER_EVENT, EVENTS_PER_USER
 from coengage.cli.capacity.model import LOG_BYTES_PER_EVENT, SECONDS_PER_DAY, Layout, Machine, Scenario, Workload
 from coengage.config.events import LogConfig
 from coengage.core.errors import InvalidInputError
+from coengage.core.memory_division import BUILD_FILL
 from coengage.core.slots import SLOT_COUNT
 
 WORKER_COUNTS = *range(2, 41), *range(44, 81, 4), 96, 128, 192, 256, 384, 512, 1024
@@ -55,7 +56,7 @@ class CapacityPlan:
     task_memory: int
     resident_version_count: int
     live_memory: int  # What a version's live events need.
-    live_memory_limit: int  # At half of it, servers request a build.
+    live_memory_limit: int  # At BUILD_FILL of it, servers request a build.
     refresh_seconds: float
     history_event_count: int
     event_budget: int
@@ -173,7 +174,7 @@ def _select_smallest(
     def has_memory(scenario: Scenario) -> bool:
         if min_list_share is None:
             return True
-        has_live_memory = scenario.live_event_limit > 2 * scenario.live_event_bytes
+        has_live_memory = BUILD_FILL * scenario.live_event_limit > scenario.live_event_bytes
         return scenario.list_share >= min_list_share and has_live_memory and _fits_files(scenario)
 
     for scenario in sorted(layouts, key=lambda scenario: scenario.layout.server_count + scenario.layout.worker_count):

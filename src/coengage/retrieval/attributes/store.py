@@ -19,6 +19,8 @@ from coengage.index.attributes.cells import (
 )
 from coengage.index.attributes.columns import (
     ATTRIBUTE_CAPACITY,
+    IDS_ARRAY,
+    KEYS_ARRAY,
     AttributeFiles,
     Column,
     create_columns,
@@ -51,7 +53,7 @@ PLANE_COUNT = 8  # See popular_items.py.
 _PAGE_BITS = 4
 PAGE_LENGTH = 1 << _PAGE_BITS
 _MAX_ARENA_SIZE = 16 << 30  # A cell can hold any position.
-_ARENA_BYTES_PER_ITEM = 32
+_BYTES_PER_ID = 32  # In the live state, beside the encoded ID.
 _PER_ATTRIBUTE_NAMES = "value_counts", "name_positions", "previous_cells"
 
 
@@ -85,9 +87,17 @@ class Attributes(Struct):
     popular_cells: Array[UInt32]
 
 
-def describe_layout(files: ShardFiles, key_count: int, live_bytes: int) -> dict[str, tuple[Any, int, int]]:
+def measure_registered_items(files: ShardFiles) -> int:
+    """Return the live memory that the IDs of the version's registered items need."""
+    return sum(
+        arrays[IDS_ARRAY].nbytes + _BYTES_PER_ID * int(arrays[KEYS_ARRAY][3] - arrays[KEYS_ARRAY][2])
+        for arrays in AttributeFiles(files.files).cell_files
+    )
+
+
+def describe_layout(files: ShardFiles, key_count: int, size: int) -> dict[str, tuple[Any, int, int]]:
     """Return the regions, in the form of `map_live_state`. None has a page before the first attribute is set."""
-    arena_size = min(live_bytes + _ARENA_BYTES_PER_ITEM * files.item_count, _MAX_ARENA_SIZE)
+    arena_size = min(size, _MAX_ARENA_SIZE)
     popular_count = len(files.common["popular_items"])
     lengths = {
         "pages": (UInt32, ATTRIBUTE_CAPACITY * (key_count // PAGE_LENGTH + 1)),

@@ -48,7 +48,6 @@ from coengage.retrieval.graph_reads import Node
 from coengage.retrieval.shard import Shard
 
 _PREFETCHED_ID_COUNT = 32
-_BYTES_PER_ID = 32  # In the live state, beside the encoded ID.
 
 
 class DictionaryColumn(Struct):
@@ -111,19 +110,15 @@ def load_registered_items(live: LiveState, item_ids: Bytes, count: int) -> None:
         item_ids = item_ids[get_encoded_size(item_ids) :]
 
 
-def load_built_attributes(shard: Shard, max_bytes: float) -> None:
-    """Call this before any write, because the files have the keys of the first new items.
-
-    If their IDs exceed `max_bytes`, no further item gets a key.
-    """
+def load_built_attributes(shard: Shard) -> None:
+    """Call this before any write, because the files have the keys of the first new items."""
     files, attributes, items = AttributeFiles(shard.files.files), shard.live.attributes, shard.live.items
     names = Array[int](UInt8, encode_ids(Rows.from_buffers([name.encode() for name in files.names])))
     load_built_names(attributes, names, len(files.names), Array(UInt32, np.empty(MAX_VALUE_COUNT, np.uint32)))
-    usage, total_count = items.new_keys.arena.usage, 0
+    total_count = 0
     for arrays in files.cell_files:
         first_key, end_key = arrays[KEYS_ARRAY][2:].tolist()
         total_count += (count := end_key - first_key)
-        usage.is_full |= count > 0 and usage.size + arrays[IDS_ARRAY].nbytes + _BYTES_PER_ID * count > max_bytes
         load_registered_items(shard.live, Array(UInt8, arrays[IDS_ARRAY]), count)
     for attribute, shape in enumerate(files.shapes):
         is_incomplete = shape.is_incomplete or items.totals.new_count < total_count
@@ -263,15 +258,19 @@ def _apply_row(live: LiveState, rows: AttributeRows, attribute: int, key: int, n
 
 
 @compile_entry
-def apply_attribute_rows(live: LiveState, rows: AttributeRows) -> None:
+def apply_attribute_rows(live: LiveState, rows: AttributeRows) -> bool:
+    """Return whether a row was dropped, because the arena of item IDs is full."""
     _resolve_texts(live, rows)
+    has_dropped_row = False
     for row in range(len(rows.items.indexes)):
         key, attribute = rows.items.numbers[rows.items.indexes[row]], rows.names.numbers[rows.names.indexes[row]]
-        if attribute != NO_INDEX and key == NO_INDEX:  # The arena of item IDs is full.
+        if attribute != NO_INDEX and key == NO_INDEX:
+            has_dropped_row = True
             live.attributes.totals.incomplete_attributes |= 1 << attribute
         elif attribute != NO_INDEX:
             _apply_row(live, rows, attribute, key, _sort_numbers(rows, row))
     _announce_change(live.attributes, NO_INDEX)
+    return has_dropped_row
 
 
 def _encode_column(texts: pa.Array) -> tuple[DictionaryColumn, Rows]:
@@ -285,7 +284,7 @@ def _encode_column(texts: pa.Array) -> tuple[DictionaryColumn, Rows]:
     ), dictionary
 
 
-def prepare_attribute_rows(shard: Shard, table: pa.Table) -> Callable[[], None]:
+def prepare_attribute_rows(shard: Shard, table: pa.Table) -> Callable[[], bool]:
     """Return the write of `table`. A filter sees all or none of the changes of an item's adjacent rows."""
     names, values = table["attribute"].combine_chunks(), table["values"].combine_chunks()
     lengths = values.value_lengths().to_numpy()

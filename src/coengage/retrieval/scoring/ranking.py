@@ -7,17 +7,18 @@ larger count.
 
 from coengage.index.attributes.columns import MAX_MEMBER_COUNT
 from coengage.index.histories import get_seen_items
-from coengage.jit.arrays import as_bytes, fill_array, order_memory
+from coengage.jit.arrays import as_bytes, fill_array
 from coengage.jit.intrinsics import compile_helper, to_int64
 from coengage.jit.types import Array, UInt32
-from coengage.live.id_map import NO_POSITION
 from coengage.live.items import is_bit_set
-from coengage.live.user_events import MAX_BLOCK_COUNT, get_block, get_block_keys
+from coengage.live.ring import NO_POSITION, is_retained
+from coengage.live.user_events import MAX_BLOCK_COUNT, read_block
 from coengage.retrieval.attributes.conditions import are_conditions_current, get_filtered_attributes, resolve_conditions
 from coengage.retrieval.attributes.matching import admit_entries, copy_popular_candidates
 from coengage.retrieval.completeness import lacks_records
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
 from coengage.retrieval.planning import resolve_added_items
+from coengage.retrieval.profiles import has_lost_events
 from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT, FALLBACK
 from coengage.retrieval.scoring.accumulator import (
     MAX_ENTRIES,
@@ -51,7 +52,7 @@ assert max(MAX_SOURCE_ENTRIES, 2 * MAX_MEMBER_COUNT) + MAX_EXCLUSIONS < MAX_ENTR
 
 @compile_helper
 def _stage_exclusions(context: Context, request: RequestState) -> None:
-    accumulator, arena, history = context.accumulator, context.live.users.arena, request.profile.history
+    accumulator, ring, history = context.accumulator, request.profile.ring, request.profile.history
     stage_keys(accumulator, request.result_keys[: request.result_count])
     stage_keys(accumulator, request.listed_keys[0 if request.options.exclude_seen else request.listed_seed_count :])
     if request.options.exclude_seen:
@@ -60,10 +61,10 @@ def _stage_exclusions(context: Context, request: RequestState) -> None:
         for _ in range(MAX_BLOCK_COUNT):
             if position == NO_POSITION:
                 break
-            length = get_block(arena, position).length
-            order_memory()
-            stage_keys(accumulator, get_block_keys(arena, position)[:length])
-            position = get_block(arena, position).previous_position
+            keys, events, previous_position = read_block(ring, position)
+            stage_keys(accumulator, keys[: len(events)])
+            accumulator.end -= 0 if is_retained(ring, position) else len(events)
+            position = previous_position
 
 
 @compile_helper
@@ -268,4 +269,4 @@ def rank_request(context: Context, request: RequestState) -> None:
         is_ranked = not resolve_added_items(context, request) and are_conditions_current(
             conditions, request.exclude_filter
         )
-    request.is_degraded |= lacks_records(context.live, conditions)
+    request.is_degraded |= lacks_records(context.live, conditions) or has_lost_events(request.profile)

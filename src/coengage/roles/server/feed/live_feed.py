@@ -6,12 +6,11 @@ from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from coengage.core.clock import read_clock
+from coengage.core.resources import read_core_count
 from coengage.core.tasks import cancel_tasks
-from coengage.live.version_size import estimate_version_bytes
 from coengage.live.writer import LiveWriter
 from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.attributes.updates import load_built_attributes
-from coengage.roles.server.feed.live_budget import LiveBudget
 from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.feed.table_exchange import TableExchange
 from coengage.roles.server.versions.loaded_version import LoadedVersion
@@ -19,30 +18,27 @@ from coengage.roles.server.versions.loaded_version import LoadedVersion
 Result = TypeVar("Result")
 
 _MAX_PENDING_CHUNKS = 3  # A replay decodes, prepares and writes different chunks at once.
-_MIN_OVERLAP_BYTES = 512 << 20  # Of free live memory, which doesn't yet reflect the pending chunks.
-_MAX_INLINE_EVENTS = 20_000  # About 10 ms of work. For less, the switch to a thread is a large part of the cost.
-_MAX_REGISTERED_SHARE = 0.75  # Of the live memory, for the IDs of the version's registered items.
+_MAX_INLINE_EVENTS = 1000  # Under 1 ms of work. For less, the switch to a thread is a large part of the cost.
 
 
 class LiveFeed:
     """A new feed is paused until `resume` is called."""
 
-    def __init__(self, loaded: LoadedVersion, resources: FeedResources, version_limit: int) -> None:
+    def __init__(self, loaded: LoadedVersion, resources: FeedResources) -> None:
         """The kernels of `loaded` run in other threads, so nothing else may use it."""
         self._loaded = loaded
         self._clock, self._pacer = resources.clock, resources.pacer
-        self._writer = LiveWriter(loaded.local_shard, resources.event_weights)
+        load_built_attributes(loaded.local_shard)
+        self._writer, self._core_count = LiveWriter(loaded.local_shard, resources.event_weights), read_core_count()
         self._writer.set_clock(self._clock.get_time_ms())
-        self.budget = LiveBudget(loaded, self._writer.tables.activity_log, version_limit)
-        live_memory = version_limit - estimate_version_bytes(loaded.manifest, loaded.shard)
-        load_built_attributes(loaded.local_shard, _MAX_REGISTERED_SHARE * live_memory)
+        self.fill_monitor = self._writer.fill_monitor
         # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
         self._previous_read_ms = 0
         self._pending: deque[asyncio.Task[None]] = deque()
         self._prepare_lock, self._write_lock = asyncio.Lock(), asyncio.Lock()  # They are fair, which keeps the order.
         self._is_active = asyncio.Event()
         self._is_obsolete = False
-        self.exchange = TableExchange(loaded, resources, self._writer.tables, self.budget, self._write)
+        self.exchange = TableExchange(loaded, resources, self._writer.tables, self._write)
 
     def pause(self) -> None:
         """Stop the streams, and block the next call of `apply_chunk`."""
@@ -53,9 +49,6 @@ class LiveFeed:
         """Continue with the peers of `version`, which must have the same graph."""
         self._is_active.set()
         self.exchange.resume(version)
-
-    def has_dropped_rows(self) -> bool:
-        return self._loaded.local_shard.live.status.has_dropped_events
 
     def has_inexact_removal(self) -> bool:
         return self._is_obsolete or self.exchange.has_inexact_removal()
@@ -69,19 +62,17 @@ class LiveFeed:
             yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
         if live.status.has_unknown_types:
             yield "the log has events of a type that events.weights lacks on some server, or lacked in this build"
-        if self.has_dropped_rows():
-            cause = self.budget.get_drop_cause() or "another shard's activities did not fit in a server's memory"
-            yield f"events or upserts were dropped, because {cause}"
+        if live.status.has_dropped_events:
+            yield "events were dropped, because the IDs of new and hidden items fill a server's live memory"
+        if self.fill_monitor.has_lost_events():
+            yield "some users' oldest events since the cut were overwritten, because the events fill the live memory"
         if live.attributes.totals.incomplete_attributes or live.attributes.totals.has_dropped_names:
-            yield "some filters are incomplete, because the attributes exceed serving.live_memory"
+            yield "some filters are incomplete, because the attributes exceed their part of the live memory"
         yield from self.exchange.list_degradations()
 
     async def apply_chunk(self, chunk: LogChunk) -> None:
         """Attributes and large chunks of events may be applied in the background, in order, before any other chunk."""
         await self._is_active.wait()
-        if self.budget.get_free_bytes() < _MIN_OVERLAP_BYTES:
-            await self._wait_for_pending_chunks(0)
-        chunk = self.budget.admit_chunk(chunk)
         if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(await _call(lambda: self._writer.prepare_hides(chunk.hides), False))
@@ -95,9 +86,6 @@ class LiveFeed:
             await self._apply_in_background(lambda: self._apply_events(chunk, is_inline=False))
         elif chunk.events.num_rows:
             await self._apply_events(chunk, is_inline=True)
-        elif chunk.offset and chunk.read_at is None:  # Its events were dropped.
-            await self._wait_for_pending_chunks(0)
-            await self._write(lambda: self._writer.tables.complete_offset(chunk.offset))
         if chunk.read_at is not None:
             await self._wait_for_pending_chunks(0)
             self._is_obsolete = chunk.is_obsolete
@@ -135,9 +123,12 @@ class LiveFeed:
     async def _apply_in_background(self, apply: Callable[[], Awaitable[None]]) -> None:
         await self._wait_for_pending_chunks(_MAX_PENDING_CHUNKS - 1)
         self._pending.append(asyncio.ensure_future(apply()))
-        # The overlap takes about two cores, and delays requests. See journal/decisions/publication/rollback.md.
-        if self._pacer.is_busy() or self._pacer.choose_thread_count() == 1:
+        if self._choose_thread_count() == 1:
             await self._wait_for_pending_chunks(0)
+
+    def _choose_thread_count(self) -> int:
+        """A replay leaves most cores to requests. Later, the log sets the work, and more threads only end it sooner."""
+        return self._core_count if self._loaded.is_replayed() else self._pacer.choose_thread_count()
 
     async def _apply_attributes(self, chunk: LogChunk) -> None:
         async with self._prepare_lock:
@@ -146,13 +137,11 @@ class LiveFeed:
 
     async def _apply_events(self, chunk: LogChunk, is_inline: bool) -> None:
         async with self._prepare_lock:
-            write_events = await _call(
-                lambda: self._writer.prepare_events(chunk.events, self._clock.get_time_ms(), self._previous_read_ms),
-                is_inline,
-            )
+            arguments = chunk.events, self._clock.get_time_ms(), self._previous_read_ms, self._choose_thread_count()
+            write_events = await _call(lambda: self._writer.prepare_events(*arguments), is_inline)
 
         def write_chunk() -> None:
-            self.budget.count_write(write_events, chunk.events["offset"][-1].as_py())
+            write_events()
             if chunk.offset:
                 self._writer.tables.complete_offset(chunk.offset)
 

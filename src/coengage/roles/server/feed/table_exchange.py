@@ -12,10 +12,8 @@ from coengage.core.tasks import cancel_tasks
 from coengage.live.activities import KEYS_PER_ACTIVITY
 from coengage.live.activity_log import ActivityFrame, ActivityLog
 from coengage.live.pool import PROTECTED_SECONDS
-from coengage.live.removal_backlog import MAX_BACKLOG_BYTES
 from coengage.live.table_writer import TableWriter
 from coengage.roles.server.feed.activity_streams import ActivitySender, ActivityStream
-from coengage.roles.server.feed.live_budget import LiveBudget
 from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
@@ -33,13 +31,12 @@ class TableExchange:
         loaded: LoadedVersion,
         resources: FeedResources,
         writer: TableWriter,
-        budget: LiveBudget,
         write: Callable[..., Awaitable[None]],
     ) -> None:
         """`write` calls its argument after all earlier writes of the live state."""
         self._loaded, self._resources, self._version = loaded, resources, loaded.version
         self._clock, self._pacer = resources.clock, resources.pacer
-        self._writer, self.budget, self._write = writer, budget, write
+        self._writer, self._write = writer, write
         self._sender_key: tuple[int, int] | None = None  # Set while subscribers are accepted.
         self._streams = self._create_streams()
         self._stream_tasks: list[asyncio.Task[None]] = []
@@ -95,7 +92,7 @@ class TableExchange:
             shards = [stream.shard for stream in self._streams if stream.applied_offset < offset]
             yield f"the activities of {shards=} are over serving.pool_max_lag={loaded.max_lag:g} s late"
         if live.status.has_inexact_removal:
-            yield "a deletion needs a new graph, because this one has the incomplete histories of an earlier release"
+            yield "a deletion needs a new graph, because the live state or the histories lack some of its events"
         if item_count := live.status.inexact_item_count:
             yield f"a deletion needs a new graph, because it left inexact trending counts: {item_count=}"
         if live.clock.now_ms // 1000 - live.pool.newest_evicted_time <= PROTECTED_SECONDS:
@@ -187,7 +184,6 @@ class TableExchange:
 
     async def _apply_frame(self, frame: ActivityFrame) -> None:
         if frame.keys or frame.has_dropped_events:
-            may_defer = self.budget.get_free_bytes() >= MAX_BACKLOG_BYTES
-            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), may_defer)
+            apply = functools.partial(self._writer.apply_frame, frame, self._clock.get_time_ms(), may_defer=True)
             is_inline = len(frame.keys) <= 4 * KEYS_PER_ACTIVITY * _MAX_INLINE_EVENTS
-            await self._write(lambda: self.budget.count_write(apply, frame.end_offset), is_inline)
+            await self._write(apply, is_inline)

@@ -43,10 +43,9 @@ async def request_successor(
 
 
 async def check_live_state(etcd: EtcdClient, version: int, feed: LiveFeed) -> None:
-    if feed.budget.needs_build() or feed.has_inexact_removal():
+    if feed.fill_monitor.needs_build() or feed.has_inexact_removal():
         # The events that a rollback took out of the graph must not end it. Later ones would need a build anyway.
-        may_end_rollback = feed.budget.has_many_events_after if feed.budget.get_drop_cause() else None
-        await request_successor(etcd, version, may_end_rollback)
+        await request_successor(etcd, version, feed.fill_monitor.may_lose_events)
 
 
 async def monitor_live_state(etcd: EtcdClient, host: VersionLoader, get_served_version: Callable[[], int]) -> NoReturn:

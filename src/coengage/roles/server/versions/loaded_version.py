@@ -11,8 +11,8 @@ from typing import Any, NamedTuple, TypeVar
 from coengage.config.serving import ServingConfig
 from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
+from coengage.core.memory_division import LiveLimits
 from coengage.core.rows import Buffer
-from coengage.live.state import DEFAULT_LIVE_BYTES
 from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.replies import answer_message
@@ -38,7 +38,7 @@ class VersionLocation(NamedTuple):
     # Two float64 times of `read_clock`, or 0: the start of the last applied log read, and of the last one that the
     # activities of all shards have reached.
     freshness_path: Path
-    live_bytes: int = DEFAULT_LIVE_BYTES  # The size of the events' arena.
+    live_limits: LiveLimits = LiveLimits()
 
 
 class LoadedVersion:
@@ -52,11 +52,10 @@ class LoadedVersion:
             files.files_path,
             files.live_path,
             pool_window=config.pool_window,
-            live_bytes=files.live_bytes,
+            live_limits=files.live_limits,
         )
         self.applied_at = map_shared_file(files.freshness_path).cast("d")
         self.max_lag = config.pool_max_lag
-        self.live_path, self.live_bytes = files.live_path, files.live_bytes
         self.completeness = CompletenessCheck(self.local_shard.live)
 
     @functools.cached_property

@@ -75,15 +75,13 @@ class VersionLoader:
                 clock,
             )
         live = self._live_files[image_path]
-        files = VersionLocation(
-            version, manifest, shard, image_path, live.state.path, live.freshness.path, self._memory.max_event_bytes
-        )
+        limits = self._memory.get_live_limits(estimate_version_bytes(manifest, shard))
+        files = VersionLocation(version, manifest, shard, image_path, live.state.path, live.freshness.path, limits)
         if image_path not in self._feeds:
             # This process goes first, so that the request processes find the kernels in the disk cache.
             writable = await open_version(files, self._config)
             resources = self._resources._replace(clock=live.clock)
-            version_limit = self._memory.get_version_limit(estimate_version_bytes(manifest, shard))
-            self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, resources, version_limit)
+            self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, resources)
         self._image_paths[version] = image_path
         self._feeds[image_path].exchange.accept_subscribers(version)  # A peer that gets 404 does not wait for it.
         self.versions[version] = await asyncio.to_thread(LoadedVersion, files, self._config)

@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 
 from coengage.core.manifest import VersionMemory
+from coengage.core.memory_division import LiveLimits
 from coengage.live.version_size import estimate_version_bytes
 from coengage.log.tail.subscription import LogChunk
 from coengage.publication.records import BuildStatus
@@ -35,32 +36,44 @@ def create_long_ids(start, count):
     return [f"{number:0256}" for number in range(start, start + count)]
 
 
-async def test_events_request_a_build_and_are_then_dropped_within_the_versions_memory(cluster):
-    cluster.version_limit = estimate_version_bytes(cluster.manifest, 1) + 16 * MIB
+def get_allocated_bytes(server):
+    return 512 * server.live_path.stat().st_blocks
+
+
+async def test_ring_requests_a_build_before_it_wraps(cluster):
+    cluster.live_limits = LiveLimits(max_ring_bytes=MIB)
     server, states = await cluster.start_server(1), []
-    for offset in range(1, 300):
-        await server.apply_log(
-            [create_chunk(create_long_ids(1000 * offset, 1000), offset, SECOND_SHARD_USERS[:1])], offset
-        )
+    for offset in range(1, 80):
+        users = SECOND_SHARD_USERS[:100] if offset % 2 else [f"{offset}-{number}" for number in range(200)]
+        await server.apply_log([create_chunk(GRAPH.items[:10], offset, users, timestamp=NOW_MS - offset)], offset)
         states.append((await requests_build(server), server.recommend(SECOND_SHARD_USERS[0])["pool_degraded"]))
-        assert server.feed.budget.get_free_bytes() > 0
     assert list(dict.fromkeys(states)) == [(False, False), (True, False), (True, True)] and states == sorted(states)
-    assert server.feed.budget.get_event_bytes() > 12 * MIB
-    assert "live events reached their limit" in ";".join(server.feed.list_degradations())
+    assert not server.recommend(SECOND_SHARD_USERS[100])["pool_degraded"]
+    assert "oldest events since the cut were overwritten" in ";".join(server.feed.list_degradations())
+
+
+async def test_new_items_request_a_build_before_their_events_are_dropped(cluster):
+    cluster.live_limits = LiveLimits(16 * MIB)
+    server, states = await cluster.start_server(1), []
+    for offset in range(1, 20):
+        chunk = create_chunk(create_long_ids(1000 * offset, 1000), offset, SECOND_SHARD_USERS[offset:][:1])
+        await server.apply_log([chunk], offset)
+        states.append((await requests_build(server), server.recommend(SECOND_SHARD_USERS[0])["pool_degraded"]))
+    assert list(dict.fromkeys(states)) == [(False, False), (True, False), (True, True)] and states == sorted(states)
+    assert "events were dropped" in ";".join(server.feed.list_degradations())
 
 
 async def test_hides_in_a_full_state_take_no_more_memory_and_all_apply(cluster):
+    cluster.live_limits = LiveLimits(16 * MIB)
     server, user_ids = await cluster.start_server(1), SECOND_SHARD_USERS
     await server.apply_log([create_chunk(["seed", "shown", "hidden"], 1, user_ids[:1])], 1)
-    server.set_free_bytes(20 * MIB)
-    item_ids = [*create_long_ids(0, 200_000), "hidden"]
+    item_ids, initial_size = [*create_long_ids(0, 40_000), "hidden"], get_allocated_bytes(server)
     for start in range(0, len(item_ids), 5000):
         await server.apply_log([LogChunk(hides=create_hides(item_ids[start : start + 5000]))], 2)
-    assert server.loaded.local_shard.live.items.new_keys.arena.usage.size < 20 * MIB
+    assert get_allocated_bytes(server) - initial_size < 4 * MIB
     await server.apply_log([create_chunk(["seed", item_ids[0], item_ids[-2]], 3, user_ids[1:2])], 3)
     response = server.recommend(user_ids[2], seed_items=[b"seed"], sources=U2U2I)
     assert (response["items"], response["pool_degraded"]) == (["shown"], True)
-    assert "the live state fills its memory" in ";".join(server.feed.list_degradations())
     assert not await requests_build(server)  # The next version would hold the same IDs.
 
 
@@ -68,25 +81,28 @@ async def test_hides_in_a_full_state_take_no_more_memory_and_all_apply(cluster):
 async def test_registered_items_of_a_version_stay_within_its_memory(cluster, tmp_path, free_bytes):
     table = create_attributes({item_id: {"category": ["camping"]} for item_id in create_long_ids(0, 100_000)})
     cluster.manifest = add_attribute_columns(cluster.manifest, tmp_path, [table])
-    cluster.version_limit = estimate_version_bytes(cluster.manifest, 1) + free_bytes
+    cluster.live_limits = LiveLimits(free_bytes)
     server = await cluster.start_server(1)
     await server.apply_log([], 1)
     response = server.recommend(SECOND_SHARD_USERS[0], filter=[b"category:camping"])
     assert (len(response["items"]), response["pool_degraded"]) == (200, free_bytes < 128 * MIB)
-    assert server.feed.budget.get_free_bytes() > 0
+    assert get_allocated_bytes(server) < free_bytes + estimate_version_bytes(cluster.manifest, 1)
 
 
-async def test_dropped_upsert_sets_the_flag(cluster):
+async def test_dropped_upsert_sets_the_flag_and_requests_a_build(cluster):
+    cluster.live_limits = LiveLimits(4 * MIB)
     server = await cluster.start_server(1)
-    server.set_free_bytes(0)
-    await server.apply_log([LogChunk(attributes=create_attributes({"tent": {"category": ["camping"]}}))], 1)
-    assert server.recommend(SECOND_SHARD_USERS[0])["pool_degraded"]
+    await server.apply_log([LogChunk(hides=create_hides(create_long_ids(0, 5000)))], 1)
+    assert not await requests_build(server)
+    await server.apply_log([LogChunk(attributes=create_attributes({"tent": {"category": ["camping"]}}))], 2)
+    assert server.recommend(SECOND_SHARD_USERS[0], filter=[b"category:camping"])["pool_degraded"]
+    assert await requests_build(server)
 
 
 @pytest.mark.parametrize("has_complete_replica", [True, False])
 async def test_peer_is_degraded_only_if_every_replica_has_dropped_events(cluster, has_complete_replica):
     incomplete, chunks = await cluster.start_server(1), [create_chunk(["seed", "new"], 1, SECOND_SHARD_USERS[:1])]
-    incomplete.set_free_bytes(0)
+    incomplete.loaded.local_shard.live.items.new_keys.arena.usage.is_full = True
     await incomplete.apply_log(chunks, 1)
     if has_complete_replica:
         await (await cluster.start_server(1)).apply_log(chunks, 1)
@@ -96,17 +112,17 @@ async def test_peer_is_degraded_only_if_every_replica_has_dropped_events(cluster
 
 
 async def test_registered_and_hidden_ids_are_not_event_bytes(cluster):
+    cluster.live_limits = LiveLimits(max_ring_bytes=0)
     server, ids = await cluster.start_server(1), create_long_ids(0, 2000)
-    server.feed._loaded.live_bytes = 100_000
     attributes = create_attributes({item_id: {"category": ["camping"]} for item_id in ids[:1000]})
     await server.apply_log([LogChunk(hides=create_hides(ids[1000:]), attributes=attributes)], 1)
     await server.apply_log([create_chunk(["new"], 2, SECOND_SHARD_USERS[:1])], 2)
-    assert (await requests_build(server), server.feed.has_dropped_rows()) == (False, False)
+    assert not await requests_build(server) and not server.recommend(SECOND_SHARD_USERS[0])["pool_degraded"]
 
 
 @pytest.mark.parametrize("has_new_ids", [True, False])
 async def test_unhidden_ids_request_a_build(cluster, has_new_ids):
-    cluster.live_bytes = MIB
+    cluster.live_limits = LiveLimits(4 * MIB)
     server = await cluster.start_server(1)
     for number in range(10):
         item_ids = create_long_ids(300 * number * has_new_ids, 300)
@@ -115,7 +131,7 @@ async def test_unhidden_ids_request_a_build(cluster, has_new_ids):
 
 
 async def test_changed_attribute_values_request_a_build_before_they_fill_their_arena(cluster):
-    cluster.live_bytes = 64 * MIB
+    cluster.live_limits = LiveLimits(64 * MIB)
     server, offset = await cluster.start_server(1), 0
     while not await requests_build(server):
         items = {f"item-{index}": {"offer": [f"{offset}-{index:0240}"]} for index in range(1000)}
@@ -126,23 +142,11 @@ async def test_changed_attribute_values_request_a_build_before_they_fill_their_a
 @pytest.mark.parametrize("attribute_offset", [0, 1])
 async def test_attributes_request_no_build_if_the_last_one_could_not_hold_them(cluster, attribute_offset):
     fields = {"log_offset": 1, "attribute_offset": attribute_offset, "memory": VersionMemory(0, 0, 0, None)}
-    cluster.manifest, cluster.live_bytes = cluster.manifest.model_copy(update=fields), MIB
+    cluster.manifest, cluster.live_limits = cluster.manifest.model_copy(update=fields), LiveLimits(4 * MIB)
     server = await cluster.start_server(1)
     items = {f"item-{index}": {"offer": [f"{index:0240}"]} for index in range(2000)}
     await server.apply_log([LogChunk(attributes=create_attributes(items))], 2)
     assert await requests_build(server) == bool(attribute_offset)
-
-
-async def test_activity_log_shrinks_to_its_share_and_counts_once_a_build_would_free_it(cluster):
-    server = await cluster.start_server(1)
-    (log := server.feed._writer.tables.activity_log).limit_complete_size(1000)
-    await server.apply_log([create_chunk(["seed"], 1, SECOND_SHARD_USERS[:1600])], 1)
-    complete_size, event_bytes, server.now_ms = log.get_size(), server.feed.budget.get_event_bytes(), NOW_MS + 62_000
-    await server.apply_log([], 2)
-    assert 0 < log.get_size() < complete_size / 10 and server.feed.budget.get_event_bytes() == event_bytes
-    server.now_ms = NOW_MS + 1_000_000
-    await server.apply_log([], 3)
-    assert server.feed.budget.get_event_bytes() == event_bytes + log.get_size()
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,72 @@
+"""Decides when a live state's fixed memory needs a build. See journal/decisions/live/event-ring.md."""
+
+from collections import deque
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coengage.core.manifest import Manifest
+from coengage.core.memory_division import BUILD_FILL
+from coengage.live.state import LiveState
+from coengage.live.users import read_ring_ends
+
+_MARKS_PER_LAP = 64
+_MIN_FREED_SHARE = 1 / 16  # Of the item IDs' arena. A build for less would be repeated.
+
+
+class FillMonitor:
+    """Create it once the version's registered items are loaded. Any thread may call its queries during a write."""
+
+    def __init__(self, live: LiveState, manifest: Manifest) -> None:
+        self._live, self._log_offset, self._item_arena = live, manifest.log_offset, live.items.new_keys.arena
+        self._ring_size = int(live.users.rings.values["size"][0])
+        # The rings' ends before a run of events, and the highest offset up to the end of that run.
+        self._marks: deque[tuple[NDArray[np.int64], int]] = deque([(read_ring_ends(live.users), 0)], 2 * _MARKS_PER_LAP)
+        self._kept_bytes = self._item_arena.usage.size  # Of item IDs that the next version needs there too.
+        # If this version could not hold the attribute records or the registered IDs, the next probably can't.
+        lacks_records = manifest.memory is not None and manifest.attribute_offset < manifest.log_offset
+        self._can_build_upserts = not lacks_records and not self._item_arena.usage.is_full
+        self._dropped_offset, self._has_dropped_upsert = 0, False
+
+    def record_events(self, last_offset: int, ends: NDArray[np.int64]) -> None:
+        """`ends` are those of the rings before the events' write."""
+        start_ends, offset = self._marks[-1]
+        if (ends - start_ends).max() >= self._ring_size // _MARKS_PER_LAP:
+            self._marks.append((ends, max(offset, last_offset)))
+        else:
+            self._marks[-1] = start_ends, max(offset, last_offset)
+
+    def record_dropped_event(self, offset: int) -> None:
+        self._live.status.has_dropped_events, self._dropped_offset = True, max(self._dropped_offset, offset)
+
+    def record_upserts(self, write: Callable[[], bool]) -> None:
+        """Call `write`, which returns whether an item got no key."""
+        previous_size = self._item_arena.usage.size
+        self._has_dropped_upsert |= write()
+        self._kept_bytes += 0 if self._can_build_upserts else self._item_arena.usage.size - previous_size
+
+    def may_lose_events(self, offset: int) -> bool:
+        """Return whether the events after `offset` fill most of a ring, or one of them was dropped."""
+        return self._get_ring_fill(offset) >= BUILD_FILL or self._dropped_offset > offset
+
+    def needs_build(self) -> bool:
+        """Return whether some part is nearly full, and the next version would have more room in it."""
+        arena, attribute_arena = self._item_arena, self._live.attributes.terms.arena
+        kept_bytes = self._kept_bytes + self._live.items.totals.hidden_bytes
+        min_freed_bytes = max(BUILD_FILL * (len(arena.data) - kept_bytes), _MIN_FREED_SHARE * len(arena.data))
+        has_full_attributes = 2 * attribute_arena.usage.size >= len(attribute_arena.data) or self._has_dropped_upsert
+        return (
+            self._get_ring_fill(self._log_offset) >= BUILD_FILL
+            or arena.usage.size - kept_bytes >= min_freed_bytes
+            or (self._can_build_upserts and has_full_attributes)
+        )
+
+    def has_lost_events(self) -> bool:
+        return self._get_ring_fill(self._log_offset) >= 1
+
+    def _get_ring_fill(self, offset: int) -> float:
+        """Return the share of the fullest ring that was allocated since the first event after `offset`."""
+        ends = read_ring_ends(self._live.users)
+        start_ends = next((start_ends for start_ends, last_offset in [*self._marks] if last_offset > offset), ends)
+        return float((ends - start_ends).max()) / self._ring_size
