@@ -80,7 +80,7 @@ def run_build(directory, config, thread_count, stored, new_events):
     executor = ProfilingExecutor(CountingStore(directory, "build"), thread_count)
     source = MemoryEventSource(new_events, END_TIME_MS)
     merger = AggregateMerger(executor, config, config.build.event_budget, stored)
-    merger.merge_rows(LogRows(source.row_count, [source.read_events]), 0)
+    merger.merge_rows(LogRows(source.row_count, source.read_events), 0)
     options = {"build_id": "build", "log_offset": 0, "cut_time_ms": END_TIME_MS, "shard_count": 4}
     with patch("coengage.build.index_assignment.get_list_budget", return_value=LARGE_LISTS):
         manifest = build_graph(executor, merger.aggregates, config, **options)

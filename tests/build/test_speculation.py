@@ -1,4 +1,10 @@
-from coengage.build.executors.speculation import Attempt, Quarantine, plan_attempts
+from coengage.build.executors.speculation import (
+    Attempt,
+    Quarantine,
+    plan_attempts,
+    plan_last_duplicates,
+    select_reserved_workers,
+)
 
 
 def plan(unfinished, running, free_threads, durations=(), penalties=None, now=0, home_workers=("lost",)):
@@ -32,6 +38,19 @@ def test_slow_task_gets_one_duplicate_on_another_worker():
 
 def test_unstarted_tasks_precede_duplicates():
     assert plan([0, 1], [Attempt(0, "a", 0)], {"a": 0, "b": 1}, [1], now=100) == [(1, "b")]
+
+
+def test_idle_worker_duplicates_only_an_attempt_that_it_is_expected_to_overtake():
+    finished = [("slow", 20), ("usual", 10), ("idle", 10), ("idle", 10)]
+    running = [Attempt(0, "usual", 10), Attempt(1, "slow", 10), Attempt(2, "slow", 11), Attempt(2, "usual", 15)]
+    assert plan_last_duplicates(running, {"idle": 4, "new": 4}, finished, 16) == [Attempt(1, "idle", 16)]
+    assert plan_last_duplicates(running, {"idle": 4}, finished, 22) == [Attempt(1, "idle", 22)]
+    assert plan_last_duplicates(running, {"idle": 1}, finished, 22) == []
+
+
+def test_only_a_large_cluster_reserves_a_worker_for_a_single_task():
+    attempts = [Attempt(0, "a", 0, is_only_task=True), Attempt(0, "b", 0)]
+    assert [select_reserved_workers(attempts, worker_count) for worker_count in (15, 16)] == [set(), {"a"}]
 
 
 def test_worker_of_a_straggler_is_quarantined_until_it_finishes_a_task_in_time():

@@ -241,10 +241,10 @@ def test_parts_of_one_slot_share_one_read(tmp_path, config, monkeypatch):
     append_day(log, 0)
     reference.update_aggregates(config, now_ms := append_day(log, 1))
     monkeypatch.setattr("coengage.build.aggregate_merger.get_partition_count", lambda *_: 2 * SLOT_COUNT)
-    monkeypatch.setattr("coengage.build.aggregate_merger.get_max_task_events", lambda *_: 10)
-    monkeypatch.setattr("coengage.roles.controller.aggregate_update.get_max_task_events", lambda *_: 1)
+    monkeypatch.setattr("coengage.build.aggregate_merger.get_max_task_events", lambda *_: 40)
+    monkeypatch.setattr("coengage.build.aggregate_merger._MIN_SPLIT_TASK_COUNT", 1)
     builder.update_aggregates(config, now_ms)
-    assert set(count_reads(log).values()) == {1}
+    assert set(count_reads(log).values()) == {1} and all(len(slots) > 1 for _, slots in log.reads)
     assert builder.read_graph_events() == reference.read_graph_events()
 
 

@@ -6,7 +6,7 @@ See journal/decisions/build/stored-aggregates.md.
 import math
 from collections import Counter
 from dataclasses import replace
-from itertools import chain, pairwise, product
+from itertools import chain, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,7 +20,7 @@ from coengage.build.stages.aggregates import (
     SplitInputs,
     SplitResult,
     merge_part,
-    split_slot,
+    split_slots,
 )
 from coengage.config import Config
 from coengage.core.aggregates import MAX_USED_LEVEL, AggregatePart, RetentionRule, StoredAggregates
@@ -31,6 +31,7 @@ from coengage.graph.retention import find_limit
 # The aggregates keep this multiple of the event budget, so that the graph's limit can rise without a reread.
 STORED_EVENTS_PER_BUDGET = 1.5
 MAX_REMOVED_EVENTS_PER_BUDGET = 0.5  # Up to this, a removed type is counted exactly, and returns without a reread.
+_MIN_SPLIT_TASK_COUNT = 2 * SLOT_COUNT
 
 
 def _repartition(parts: list[AggregatePart], count: int) -> list[AggregatePart]:
@@ -66,7 +67,7 @@ class AggregateMerger:
         splits = self._split_slots(rows, indexes, len(parts)) if len(parts) > SLOT_COUNT else {}
         inputs = MergeInputs(
             rows,
-            {slot: split.files for slot, split in splits.items()},
+            {first_part: split.files for first_part, split in splits.items()},
             [part.file for part in stored.parts],
             stored.log_offset if is_first else None,
             indexes,
@@ -92,15 +93,21 @@ class AggregateMerger:
         return np.sum(totals, axis=0) if reads_all else None
 
     def _split_slots(self, rows: LogRows, indexes: list[int], part_count: int) -> dict[int, SplitResult]:
-        slots = sorted({index * SLOT_COUNT // part_count for index in indexes})
+        """Return the results by their first part. With many readers, each reads several slots in one request."""
+        rows = rows._replace(readers=rows.readers or [rows.read_rows])
+        slots, reader_count = sorted({index * SLOT_COUNT // part_count for index in indexes}), len(rows.readers)
         max_file_rows = get_max_task_events(self._config.build, rows.id_bytes / max(rows.row_count, 1))
-        reader_count = len(rows.readers)
-        inputs = SplitInputs(rows, list(product(slots, range(reader_count))), part_count, max_file_rows)
-        results = self._executor.run_stage("split", split_slot, inputs, len(inputs.tasks))
-        files, totals = zip(*results, strict=True)
+        task_count = max(-(-rows.row_count // max_file_rows), _MIN_SPLIT_TASK_COUNT)
+        max_width = max(SLOT_COUNT * reader_count // task_count, 1) if len(slots) == SLOT_COUNT else 1
+        width = 1 << max_width.bit_length() - 1
+        tasks = [(range(slot, slot + width), reader) for slot in slots[::width] for reader in range(reader_count)]
+        inputs = SplitInputs(rows, tasks, part_count, max_file_rows)
+        files, totals = zip(*self._executor.run_stage("split", split_slots, inputs, len(tasks)), strict=True)
         return {
-            slot: SplitResult(list(chain(*files[start:end])), np.sum(totals[start:end], axis=0))
-            for slot, (start, end) in zip(slots, pairwise(range(0, len(results) + 1, reader_count)), strict=True)
+            tasks[start][0].start * part_count // SLOT_COUNT: SplitResult(
+                list(chain(*files[start:end])), np.sum(totals[start:end], axis=0)
+            )
+            for start, end in pairwise(range(0, len(tasks) + 1, reader_count))
         }
 
     def _lower_limit(self, aggregates: StoredAggregates) -> StoredAggregates:
@@ -128,5 +135,5 @@ def merge_source(executor: Executor, source: EventSource, config: Config, cut_ti
     """Return the aggregates of a build without a log."""
     empty = StoredAggregates(RetentionRule(cut_time_ms, config.events.get_lifetimes()))
     merger = AggregateMerger(executor, config, config.build.event_budget or math.inf, empty)
-    merger.merge_rows(LogRows(source.row_count, [source.read_events], id_bytes=source.id_bytes), 0)
+    merger.merge_rows(LogRows(source.row_count, source.read_events, id_bytes=source.id_bytes), 0)
     return merger.aggregates

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from itertools import chain
@@ -115,9 +115,10 @@ def _build_edges(executor: Executor, inputs: SampleInputs) -> tuple[list[list[Gr
     return [user_graphs, [join.graph for join in item_joins]], [sample.histories for sample in samples]
 
 
-def _train_models(executor: Executor, inputs: RecordInputs, previous: ModelFiles | None) -> Models:
+def _train_models(
+    executor: Executor, inputs: RecordInputs, records: Sequence[FileReference], previous: ModelFiles | None
+) -> Models:
     plan = inputs.plan
-    records = executor.run_stage("records", write_records, inputs, min(plan.partition_count, MAX_MODEL_TASKS))
     train_inputs = TrainInputs(inputs, records, previous)
     [trained] = executor.run_stage(
         "train", train_encoder, train_inputs, 1, speculate=not plan.config.has_custom_encoder
@@ -213,11 +214,18 @@ def _write_outputs(
     statistics = [result.statistics for result in inputs.indexes]
     list_inputs = ListInputs(PageRankInputs(plan, graphs), parts.shard_count, histories, statistics)
     with ThreadPoolExecutor(3) as pool:
-        training = None
-        if sum(map(plan.get_node_count, NodeType)) >= MIN_EARLY_TRAINING_NODES:
-            training = pool.submit(_train_models, executor, RecordInputs(plan, graphs, None), previous_models)
+
+        def start_training(ranks: Sequence[ListResult] | None) -> Future[Models]:
+            """`records` runs alone: its many short reads would each wait behind those of `pagerank`."""
+            record_inputs = RecordInputs(plan, graphs, ranks)
+            records = executor.run_stage(
+                "records", write_records, record_inputs, min(plan.partition_count, MAX_MODEL_TASKS)
+            )
+            return pool.submit(_train_models, executor, record_inputs, records, previous_models)
+
+        training = start_training(None) if sum(map(plan.get_node_count, NodeType)) >= MIN_EARLY_TRAINING_NODES else None
         ranks = executor.run_stage("pagerank", rank_partition, list_inputs, plan.partition_count)
-        training = training or pool.submit(_train_models, executor, RecordInputs(plan, graphs, ranks), previous_models)
+        training = training or start_training(ranks)
 
         user_files = [file for rank in ranks for file in rank.users]
         parts.add_serving_files("user-lists", sharded=user_files)

@@ -20,7 +20,13 @@ from coengage.build.executors.dask_task import TaskOutcome
 from coengage.build.executors.file_exchange import UnreadableFileError
 from coengage.build.executors.lineage import Lineage, StageCall, find_slow_holders, has_single_copy
 from coengage.build.executors.remote_store import RemoteStore
-from coengage.build.executors.speculation import Attempt, Quarantine, plan_attempts
+from coengage.build.executors.speculation import (
+    Attempt,
+    Quarantine,
+    plan_attempts,
+    plan_last_duplicates,
+    select_reserved_workers,
+)
 from coengage.core.files import FileReference
 from coengage.publication.progress import BuildError, StageProgress
 
@@ -210,8 +216,8 @@ class DaskExecutor:
             workers = self._scheduler.get_responsive_workers()
             for index, worker in self._cached_attempts.get(run.stage.digest, {}).items():
                 if worker in workers:
-                    attempt, run.resumed_workers[index] = Attempt(index, worker, time.monotonic()), worker
-                    run.running[self._scheduler.start_attempt(attempt, run.stage)] = attempt
+                    run.resumed_workers[index] = worker
+                    self._start_attempt(run, Attempt(index, worker, time.monotonic()))
 
     async def _wait_for_holders(self, run: _StageRun) -> dict[str, int]:
         """Return the free threads by usable worker, once there is one and the inputs are on responsive workers."""
@@ -256,6 +262,8 @@ class DaskExecutor:
             free_threads = {worker: count for worker, count in free_threads.items() if worker not in avoided}
             healthy = [worker for worker in healthy if worker not in avoided] or list(free_threads)
         usable_threads = run.get_usable_threads(free_threads, healthy)
+        all_attempts = self._scheduler.attempts.values()
+        usable_threads |= dict.fromkeys(select_reserved_workers(all_attempts, len(healthy)), 0)
         indexes = run.indexes - run.outcomes.keys()
         if not run.speculate:  # Missed heartbeats cause no duplicate either, because a task may hold the GIL.
             indexes -= {attempt.index for attempt in running}
@@ -264,8 +272,18 @@ class DaskExecutor:
             threads = {worker: usable_threads[worker] for worker in workers}
             if max(threads.values(), default=0) > 0:
                 for attempt in plan_attempts(indexes, running, threads, run.durations, self._penalties, now, homes):
-                    run.running[self._scheduler.start_attempt(attempt, run.stage)] = attempt
+                    self._start_attempt(run, replace(attempt, is_only_task=count == 1))
             indexes -= {attempt.index for attempt in running}
+        idle_workers = set(filter(usable_threads.get, healthy)) - {attempt.worker for attempt in all_attempts}
+        if run.speculate and run.durations and idle_workers:
+            unfinished = [attempt for attempt in running if attempt.index not in run.outcomes]
+            finished = list(zip(run.used_workers.values(), run.durations, strict=True))
+            threads = {worker: usable_threads[worker] for worker in idle_workers}
+            for attempt in plan_last_duplicates(unfinished, threads, finished, now):
+                self._start_attempt(run, attempt)
+
+    def _start_attempt(self, run: _StageRun, attempt: Attempt) -> None:
+        run.running[self._scheduler.start_attempt(attempt, run.stage)] = attempt
 
     def _record_outcome(self, run: _StageRun, attempt: Attempt, outcome: TaskOutcome) -> None:
         now, is_used = time.monotonic(), run.outcomes.setdefault(attempt.index, outcome) is outcome

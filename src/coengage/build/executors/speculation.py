@@ -14,7 +14,8 @@ _MAX_CONCURRENT_ATTEMPTS = 2
 _STRAGGLER_FACTOR = 4  # Like _SLOW_FACTOR, for quarantining the attempt's worker.
 _OVERTAKEN_FACTOR = 2  # Like _STRAGGLER_FACTOR, once a duplicate has finished.
 _ATTEMPTS_PER_RELEASE = 8  # A worker that sends slowly may still finish its own tasks in time.
-_WORKERS_PER_QUARANTINED = 16
+_WORKERS_PER_QUARANTINED = _WORKERS_PER_RESERVED = 16
+_LONE_TASK_SHARE = 0.5  # Of its usual duration, for a task that shares its worker's link and cores with no other.
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,7 @@ class Attempt:
     index: int
     worker: str
     started_at: float
+    is_only_task: bool = False  # Of its stage.
 
 
 @dataclass
@@ -105,3 +107,35 @@ def plan_attempts(
         if workers and is_slow and 0 < len(attempts) < _MAX_CONCURRENT_ATTEMPTS:
             add_attempt(index, workers)
     return planned
+
+
+def select_reserved_workers(attempts: Collection[Attempt], worker_count: int) -> set[str]:
+    """Return the few workers that get no further task, so that a stage's only task has their link and cores."""
+    workers = {attempt.worker for attempt in attempts if attempt.is_only_task}
+    return workers if len(workers) * _WORKERS_PER_RESERVED <= worker_count else set()
+
+
+def plan_last_duplicates(
+    running: Collection[Attempt], idle_workers: Mapping[str, int], finished: Sequence[tuple[str, float]], now: float
+) -> list[Attempt]:
+    """Give each of `idle_workers`, which have no attempt, a duplicate that is expected to end before its original.
+
+    Their values are their thread counts. `finished` has the worker and the duration of each of the stage's results.
+    """
+    durations = defaultdict(list)
+    for worker, seconds in finished:
+        durations[worker].append(seconds)
+    usual_seconds = {worker: statistics.median(values) for worker, values in durations.items()}
+    median_seconds = statistics.median(seconds for _, seconds in finished)
+    attempt_counts = Counter(attempt.index for attempt in running)
+    end_times = [
+        (attempt.started_at + usual_seconds.get(attempt.worker, median_seconds), attempt.index)
+        for attempt in running
+        if attempt_counts[attempt.index] == 1
+    ]
+    offers = [
+        (now + usual_seconds.get(worker, median_seconds) * max(1 / count, _LONE_TASK_SHARE), worker)
+        for worker, count in idle_workers.items()
+    ]
+    pairs = zip(sorted(end_times, reverse=True), sorted(offers), strict=False)
+    return [Attempt(index, worker, now) for (end, index), (new_end, worker) in pairs if new_end + _GRACE_SECONDS < end]

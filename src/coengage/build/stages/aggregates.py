@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Collection, Iterator, Sequence
-from itertools import chain
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -57,11 +56,12 @@ class LogRows(NamedTuple):
     """Picklable access to consecutive segments. The functions receive a range of slots."""
 
     row_count: int
-    readers: Sequence[Callable[[range], Iterator[pa.Table]]]  # Of disjoint segments. Each has its own `split` tasks.
+    read_rows: Callable[[range], Iterator[pa.Table]]
     create_filter: Callable[[range], RowFilter] | None = None  # Its filter removes deleted and expired rows.
     last_offsets: Sequence[int] = ()  # Of each segment.
     after_offset: int = -1  # The aggregates already have the rows up to this offset.
     id_bytes: int = 0  # An estimate of the summed lengths of all user and item IDs.
+    readers: Sequence[Callable[[range], Iterator[pa.Table]]] = ()  # Like `read_rows`, for runs of the segments.
 
 
 class _PartFile(NamedTuple):
@@ -132,7 +132,7 @@ def _create_filter(rows: LogRows, slots: range) -> RowFilter:
 def _read_log(rows: LogRows, slots: range, row_filter: RowFilter, totals: NDArray[np.uint64]) -> Iterator[pa.Table]:
     """Yield the rows to merge. Add the count and the hashes of all read rows to `totals`, by segment."""
     last_offsets = np.array(rows.last_offsets)
-    for table in chain.from_iterable(read_rows(slots) for read_rows in rows.readers):
+    for table in rows.read_rows(slots):
         offsets = table["offset"].to_numpy()
         if len(last_offsets):
             segments = np.searchsorted(last_offsets, offsets)
@@ -148,27 +148,27 @@ def _concatenate_tables(tables: Sequence[pa.Table]) -> pa.Table:
 
 class SplitInputs(NamedTuple):
     rows: LogRows
-    tasks: Sequence[tuple[int, int]]  # Each one's slot and index into `rows.readers`.
+    tasks: Sequence[tuple[range, int]]  # Each one's slots and index into `rows.readers`.
     part_count: int
     max_file_rows: int
 
 
 class SplitResult(NamedTuple):
-    files: list[FileReference]  # Each has a row with an Arrow stream for each part of the slot.
+    files: list[FileReference]  # Each has a row with an Arrow stream for each part of the task's slots.
     segment_totals: NDArray[np.uint64]  # The row counts, then the row checksums.
 
 
-def split_slot(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
-    """Read a slot once for all of its parts. The log has no index within a slot."""
+def split_slots(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
+    """Read some slots of some segments, once for all of their parts. The log has no index within a slot."""
 
     def write_file() -> None:
-        table, count = _concatenate_tables(tables), inputs.part_count // SLOT_COUNT
+        table, count = _concatenate_tables(tables), inputs.part_count // SLOT_COUNT * len(slots)
         parts = get_partitions(hash_ids(table["user_id"]), inputs.part_count) % count
         result.files.append(write_table_parts(store, f"split/{len(result.files)}", task, table, parts, count))
         tables.clear()
 
-    slot, reader = inputs.tasks[task]
-    slots, rows = range(slot, slot + 1), inputs.rows._replace(readers=[inputs.rows.readers[reader]])
+    slots, reader = inputs.tasks[task]
+    rows = inputs.rows._replace(read_rows=inputs.rows.readers[reader])
     result, tables, row_count = SplitResult([], np.zeros((2, len(inputs.rows.last_offsets)), np.uint64)), [], 0
     for table in _read_log(rows, slots, _create_filter(rows, slots), result.segment_totals):
         tables.append(table)
@@ -182,7 +182,7 @@ def split_slot(store: Store, inputs: SplitInputs, task: int) -> SplitResult:
 
 class MergeInputs(NamedTuple):
     rows: LogRows
-    split_files: dict[int, list[FileReference]]  # By slot, if there are more parts than slots.
+    split_files: dict[int, list[FileReference]]  # By their first part, if there are more parts than slots.
     stored_files: Sequence[FileReference | None]
     stored_offset: int | None  # The cut of `stored_files`, if it is that of an earlier build.
     parts: Sequence[int]  # By task.
@@ -244,7 +244,8 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
     row_filter = _create_filter(inputs.rows, slots)
     totals = np.zeros((2, 0 if inputs.split_files else len(inputs.rows.last_offsets)), np.uint64)
     if inputs.split_files:
-        tables = read_table_parts(store, inputs.split_files[slots.start], part % (inputs.part_count // SLOT_COUNT))
+        first_part = max(first for first in inputs.split_files if first <= part)
+        tables = read_table_parts(store, inputs.split_files[first_part], part - first_part)
     else:
         tables = list(_read_log(inputs.rows, slots, row_filter, totals))
     events = create_event_set(_concatenate_tables(tables), rule.epoch_ms)

@@ -7,7 +7,6 @@ import structlog
 
 from coengage.build.aggregate_merger import AggregateMerger
 from coengage.build.executor import Executor
-from coengage.build.plan import get_max_task_events
 from coengage.build.stages.aggregates import LogRows
 from coengage.core.aggregates import (
     MAX_LEVEL,
@@ -19,7 +18,6 @@ from coengage.core.aggregates import (
 )
 from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.manifest import RowTotals
-from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
 from coengage.log.format.segment import Segment
 from coengage.log.read.cut import LogCut
@@ -27,7 +25,7 @@ from coengage.log.read.retractions import exclude_retracted_segments, may_retrac
 from coengage.publication.progress import BuildError
 
 _ROW_BYTES = 24  # Of a segment's `decoded_size`, without the IDs: a packed record, and a value or a block's header.
-_MAX_TASKS_PER_SLOT = 8  # Each returns totals for all segments.
+_READER_COUNT = 32  # Of runs of segments with their own `split` tasks, if the segments are small enough.
 
 logger = structlog.get_logger(__name__)
 
@@ -133,10 +131,13 @@ def update_aggregates(
         part = replace(cut, event_segments=segments, attribute_segments=(), skip_damaged=skip_damaged)
         last_offsets = [segment.last_offset for segment in segments]
         id_bytes = max(sum(segment.decoded_size for segment in segments) - _ROW_BYTES * part.row_count, 0)
-        task_row_count = SLOT_COUNT * get_max_task_events(cut.config.build)
-        count = max(min(-(-part.row_count // task_row_count), len(segments), _MAX_TASKS_PER_SLOT), 1)
-        readers = [replace(part, event_segments=segments[index::count]).read_rows for index in range(count)]
-        rows = LogRows(part.row_count, readers, part.create_filter, last_offsets, after_offset, id_bytes)
+        runs = _split_rounds(
+            segments, max([part.row_count // _READER_COUNT, *(segment.row_count for segment in segments)])
+        )
+        readers = [replace(part, event_segments=run).read_rows for run in runs]
+        rows = LogRows(
+            part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset, id_bytes, readers
+        )
         if (totals := merger.merge_rows(rows, unread_offset)) is None:
             return
         for segment, row_count, row_checksum in zip(segments, *totals.tolist(), strict=True):

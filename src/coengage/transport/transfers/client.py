@@ -56,9 +56,10 @@ class Meter:
 
 def _send_request(connection: Connection, request: Request, chunks: Sequence[Buffer] = ()) -> int:
     """Return the size of the response's body."""
-    connection.send_message(request)
-    for chunk in filter(len, chunks):
-        connection.send_bytes(chunk)
+    with connection.combine_packets():
+        connection.send_message(request)
+        for chunk in filter(len, chunks):
+            connection.send_bytes(chunk)
     response: Response = connection.receive_message(Response)
     if response.error is not None:
         raise CopyError(response.error)

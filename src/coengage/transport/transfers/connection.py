@@ -54,6 +54,13 @@ class Connection:
         self._socket.close()
         self._control_socket.close()
 
+    @contextlib.contextmanager
+    def combine_packets(self) -> Iterator[None]:
+        """Send only full packets until the exit. Otherwise each TLS record of 16 KiB can become a packet of its own."""
+        self._control_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        yield
+        self._control_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+
     def send_bytes(self, content: Buffer) -> None:
         self._transfer_bytes(memoryview(content).cast("B"), is_sending=True)
 

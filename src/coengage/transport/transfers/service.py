@@ -107,9 +107,10 @@ class TransferService:
         except (CoengageError, OSError) as error:
             connection.send_message(Response(error=str(error)))
             return False
-        connection.send_message(Response(size))
-        for block in blocks:
-            connection.send_bytes(block)
+        with connection.combine_packets():
+            connection.send_message(Response(size))
+            for block in blocks:
+                connection.send_bytes(block)
         return True
 
     def _gather_rows(self, queries: Sequence[RowQuery]) -> tuple[int, Iterator[Buffer]]:
