@@ -35,22 +35,36 @@ def run_commands(*commands, prefix=()):
         subprocess.run([*prefix, *command.split()], check=True)
 
 
+def limit_link(index, process_id, rate):
+    """Let the link to the network namespace of `process_id` carry `rate` bytes per second each way."""
+    bucket = f"root tbf rate {rate:.0f}bps burst 64k latency 50ms"
+    run_commands(f"tc qdisc replace dev link{index} {bucket}")
+    run_commands(f"tc qdisc replace dev eth0 {bucket}", prefix=["nsenter", f"--net=/proc/{process_id}/ns/net"])
+
+
+def run_worker_fault(workers, rates, fault, is_finished):
+    worker = workers[index := len(workers) // 2]
+    if fault != "link":
+        run_fault(worker.send_signal, fault, is_finished)
+        return
+    limit_link(index, worker.pid, rates[index] / 10)
+    is_finished.wait()
+    limit_link(index, worker.pid, rates[index])
+
+
 def create_namespace(stack, index, host, rate):
     """Return the command prefix that runs a program on `host`, whose link carries `rate` bytes per second each way."""
     command = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
     holder = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
     holder.stdout.readline()
-    prefix, bucket = (
-        ["nsenter", f"--net=/proc/{holder.pid}/ns/net"],
-        f"root tbf rate {rate:.0f}bps burst 64k latency 50ms",
-    )
+    prefix = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
     run_commands(
         f"ip link add name link{index} mtu 9000 type veth peer name eth0 mtu 9000 netns {holder.pid}",
         f"ip link set link{index} master bridge0 up",
-        f"tc qdisc add dev link{index} {bucket}",
     )
     commands = f"ip address add {host}/24 dev eth0", "ip link set eth0 up", "ip link set lo up"
-    run_commands(*commands, f"tc qdisc add dev eth0 {bucket}", prefix=prefix)
+    run_commands(*commands, prefix=prefix)
+    limit_link(index, holder.pid, rate)
     return prefix
 
 
@@ -66,7 +80,7 @@ def start_nodes(stack, directory, command, settings, rates, port):
     options |= {"config": directory / "settings.toml", "port": port, "internal-port": port + 10}
     arguments = [f"--{name}={value}" for name, value in options.items()]
     subprocess.run([*command, "init", "--no-public-tls", *arguments], check=True, capture_output=True)
-    workers, environment = [], os.environ | {"COENGAGE_LOG_LEVEL": "debug"}
+    workers, environment = {}, os.environ | {"COENGAGE_LOG_LEVEL": "debug"}
     for path in sorted(directory.glob("config/hosts/*/*.toml")):
         config, role = load_config(path), path.stem.partition("-")[0]
         arguments = [*prefixes.get(config.node.host, ()), *command, "node", role, "--config", path, "--supervised"]
@@ -74,12 +88,12 @@ def start_nodes(stack, directory, command, settings, rates, port):
         process = subprocess.Popen(arguments, stdin=subprocess.PIPE, stderr=log, env=environment, process_group=0)
         stack.enter_context(process)  # Closing its stdin ends it.
         if role == "worker":
-            workers.append(psutil.Process(process.pid))
+            workers[config.node.host] = psutil.Process(process.pid)
         elif role == "server":
             client = stack.enter_context(
                 Client(f"http://{BRIDGE_HOST}:{port}", api_key=config.security.api_keys["admin"][0])
             )
-    return workers, client
+    return [workers[host] for host in hosts], client
 
 
 def read_counters(workers):
@@ -107,7 +121,9 @@ def print_stages(stages, attempts, samples, total_rate):
     for stage in stages:
         interval = stage["started_at"], stage["started_at"] + stage["seconds"]
         cpu_seconds, loop_seconds, size = (np.ptp(np.interp(interval, samples[0], row)) for row in samples[1:])
-        tasks, end_times = attempts[stage["name"]], defaultdict(float)
+        if not (tasks := attempts[stage["name"]]):
+            continue
+        end_times = defaultdict(float)
         first_time = min(task["start_seconds"] for task in tasks)
         for task in tasks:
             end_time = task["start_seconds"] + task["seconds"] - first_time
@@ -121,16 +137,17 @@ def print_stages(stages, attempts, samples, total_rate):
         )
 
 
-def measure_build(client, workers, log_path, total_rate, fault):
+def measure_build(client, workers, log_path, rates, fault):
+    fault_name, _, fault_stage = (fault or "").partition("@")
     is_finished, log_size, samples = threading.Event(), log_path.stat().st_size, [read_counters(workers)]
-    fault_thread = threading.Thread(target=run_fault, args=(workers[len(workers) // 2].send_signal, fault, is_finished))
+    fault_thread = threading.Thread(target=run_worker_fault, args=(workers, rates, fault_name, is_finished))
 
     def record_samples():
         while not is_finished.wait(0.1):
             samples.append(read_counters(workers))
 
     def inject_fault(status):
-        if fault and not fault_thread.ident and status["build"]["stage"] == FAULT_STAGE:
+        if fault and not fault_thread.ident and status["build"]["stage"] == (fault_stage or FAULT_STAGE):
             fault_thread.start()
 
     threading.Thread(target=record_samples).start()
@@ -139,7 +156,7 @@ def measure_build(client, workers, log_path, total_rate, fault):
     finally:
         is_finished.set()
     stages, log_text = client.get_status()["build"]["stages"], log_path.read_text()[log_size:]
-    print_stages(stages, read_attempts(log_text), np.array(samples).T, total_rate)
+    print_stages(stages, read_attempts(log_text), np.array(samples).T, rates.sum())
     _, cpu_seconds, loop_seconds, sent_bytes = np.subtract(samples[-1], samples[0])
     return {
         "fault": fault,
@@ -151,6 +168,7 @@ def measure_build(client, workers, log_path, total_rate, fault):
         "event_loop_cpu_seconds": round(loop_seconds, 1),
         "failed_tasks": log_text.count("task failed"),
         "quarantines": log_text.count("avoiding slow"),
+        "recomputed_stages": log_text.count("recomputing the files"),
         "load_average": round(os.getloadavg()[0]),
     }
 
@@ -170,7 +188,7 @@ def count_workers(client):
 @click.option("--command", default=f"{sys.executable} -m coengage", help="Runs the nodes, such as another release's.")
 @click.option("--port", default=16000)
 @click.option("--runs", default=2, help="The first one also loads the kernels.")
-@click.option("--fault", "faults", type=click.Choice(FAULTS), multiple=True, help="Add a run with this worker fault.")
+@click.option("--fault", "faults", multiple=True, help=f"Add a run with one of {FAULTS} or link, then @STAGE if any.")
 def main(log_directory, worker_count, threads, rate, slowest_share, task_memory, command, port, runs, faults):
     if set(psutil.net_if_addrs()) - {"lo"}:
         raise click.UsageError("run this benchmark in a new network namespace")
@@ -184,7 +202,7 @@ def main(log_directory, worker_count, threads, rate, slowest_share, task_memory,
         client.send_events(log_directory, backfill=True)
         for fault in [None] * runs + list(faults):
             print(
-                json.dumps(measure_build(client, workers, Path(name, "controller-0.log"), rates.sum(), fault)),
+                json.dumps(measure_build(client, workers, Path(name, "controller-0.log"), rates, fault)),
                 flush=True,
             )
 
