@@ -1,5 +1,7 @@
 """A plugin that orders the test files, compiles kernels beside the first ones, and reports the slowest files."""
 
+import os
+import signal
 import subprocess
 import sys
 from collections import Counter
@@ -31,11 +33,12 @@ _seconds_by_file = Counter()
 
 def pytest_sessionstart(session):
     config = session.config
-    is_whole_suite = config.args_source == pytest.Config.ArgsSource.TESTPATHS
+    is_whole_suite = config.args_source == pytest.Config.ArgsSource.TESTPATHS and not config.option.keyword
     if is_whole_suite and config.pluginmanager.has_plugin("dsession"):  # Only xdist's controller has that plugin.
-        process = subprocess.Popen([sys.executable, "-m", "tests.support.kernel_cache"], cwd=config.rootpath)
+        command = [sys.executable, "-m", "tests.support.kernel_cache"]
+        process = subprocess.Popen(command, cwd=config.rootpath, process_group=0)
         config.add_cleanup(process.wait)
-        config.add_cleanup(process.terminate)
+        config.add_cleanup(lambda: process.poll() is None and os.killpg(process.pid, signal.SIGTERM))
 
 
 def pytest_collection_modifyitems(items):
