@@ -88,7 +88,8 @@ def test_a_process_that_gets_only_early_arrivals_keeps_the_interval_while_anothe
 def test_limit_grows_only_as_far_as_the_cpu_utilization_needs():
     now = cpu_time = 0.0
     interval = BatchInterval(0.016, read_cpu_time=lambda: cpu_time)
-    for rate, expected_seconds in [(8000, 0.002), (13_000, 0.004), (20_000, 0.016), (13_000, 0.004), (6000, 0.002)]:
+    rates = 8000, 13_000, 17_000, 20_000, 23_000, 13_000, 6000
+    for rate, expected_seconds in zip(rates, (0.002, 0.004, 0.004, 0.008, 0.016, 0.004, 0.002), strict=True):
         for _ in range(2000):
             seconds = interval.seconds or 0.001
             count = round(rate * seconds)

@@ -15,9 +15,13 @@ ARRIVAL_SUMS_BYTES = 16  # Per process.
 # Observing an interval takes a second wakeup, which is a large part of a small batch's cost.
 _UNOBSERVED_INTERVAL_COUNT = 3
 _MAX_UNOBSERVED_BATCH_SIZE = 160
-# The interval's limit doubles above this CPU utilization, and halves if the additional batches would stay below it.
-_MAX_UTILIZATION = 0.7
-_BATCH_SECONDS = 0.0005  # The fixed cost of a batch.
+_MAX_IDLE_SHARE = 0.3
+_BATCH_SECONDS = 0.0005  # An upper estimate of the fixed cost of a batch.
+
+
+def _needs_longer_interval(interval: float, utilization: float) -> bool:
+    """Twice the interval doubles the latency, so it must add at least a third to the idle time of a busy process."""
+    return 1 - utilization < min(_MAX_IDLE_SHARE, 3 * _BATCH_SECONDS / (2 * interval))
 
 
 class BatchInterval:
@@ -102,7 +106,7 @@ class BatchInterval:
     def _observe_utilization(self, elapsed: float) -> None:
         cpu_time = self._read_cpu_time()
         utilization, self._period_cpu_time = (cpu_time - self._period_cpu_time) / elapsed, cpu_time
-        if utilization > _MAX_UTILIZATION:
+        if _needs_longer_interval(self._max_interval, utilization):
             self._utilization_limit = min(2 * self._max_interval, self._configured_max_interval)
-        elif (_MAX_UTILIZATION - utilization) * self._max_interval > _BATCH_SECONDS:
+        elif not _needs_longer_interval(self._max_interval / 2, utilization + _BATCH_SECONDS / self._max_interval):
             self._utilization_limit /= 2
