@@ -117,7 +117,7 @@ class Engine:
         self._vectors = np.zeros((MAX_BATCH_SIZE, 2), np.int64)
         self.vectors: Array[int] = Array(int, self._vectors)  # The address and size of each of the latest responses.
         self._writer, local_writer = (
-            ResponseWriter(output=shard.output_bytes, vectors=self.vectors, ids=allocate_array(ResultId, 2 * MAX_COUNT))
+            ResponseWriter(output=shard.output_bytes, vectors=self.vectors, ids=allocate_array(ResultId, MAX_COUNT))
             for _ in range(2)
         )
         self._batch = _create_batch()

@@ -17,11 +17,11 @@ from coengage.index.id_cells import decode_cell, get_overflow_id, is_overflow
 from coengage.index.tables import find_part, get_cell
 from coengage.jit.arrays import as_int64, as_uint16, as_uint32, copy_elements, get_array_address, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, is_likely
-from coengage.jit.types import Array, Bytes, Int32, Struct
+from coengage.jit.types import Array, Bytes, Int32, Struct, UInt32
 from coengage.jit.vectors import LANE_COUNT, define_record_store, load_vector, scale_lanes
 from coengage.live.items import get_new_id
 from coengage.retrieval.context import Batch, Context, RequestState
-from coengage.retrieval.requests import ALL_SOURCES, MAX_COUNT, Envelope
+from coengage.retrieval.requests import ALL_SOURCES, Envelope
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
 
 
@@ -38,6 +38,7 @@ _SOURCE_SIZES = np.array([len(f",{mask}") for mask in range(ALL_SOURCES + 1)])
 _HTTP_HEAD, _HEAD_END, _BODY_START, _DEGRADED_BODY_START, _SCORES_KEY, _SOURCES_KEY, _BODY_END = range(7)
 _FRAGMENT_SIZE = 512
 _MAX_LENGTH_DIGITS = 10
+_PREFETCH_DISTANCE = 32  # Writing this many IDs takes longer than a cache miss.
 
 
 class ResultId(Struct):
@@ -49,7 +50,7 @@ class ResponseWriter(Struct):
     fragments: Bytes
     output: Bytes
     vectors: Array[int]  # Receives the address and the size of each response.
-    ids: Array[ResultId]  # Scratch for two requests.
+    ids: Array[ResultId]  # Scratch.
 
 
 def encode_fragments(envelope: Envelope) -> bytes:
@@ -95,9 +96,35 @@ def _write_encoded_id(target: Bytes, encoded_id: Bytes) -> Bytes:
     return target
 
 
+@compile_helper
+def _find_new_id(context: Context, batch: Batch, key: int) -> Bytes:
+    encoded_id = batch.peer_new_ids
+    if len(encoded_id) == 0:
+        return get_new_id(context.live.items, key)
+    batch.peer_new_ids = encoded_id[measure_ids(encoded_id, 1) :]
+    return encoded_id
+
+
 @compile_inline
-def _write_ids(target: Bytes, ids: Array[ResultId]) -> Bytes:
-    for row in range(len(ids)):
+def _locate_id(context: Context, batch: Batch, key: int, result: ResultId) -> None:
+    if is_likely(key < context.graph.item_ids.row_count):
+        part = find_part(context.graph.item_ids, key)
+        cell, cell_format = get_cell(part, key), part.cell_format
+        prefetch_element(cell, 0)
+        prefetch_element(cell, cell_format.read_size - 1)  # A cell can cross a cache line.
+        result.data, result.chunks = cell, cell_format.chunks
+    else:
+        result.data, result.chunks = _find_new_id(context, batch, key), result.chunks[:0]
+        prefetch_element(result.data, 0)
+
+
+@compile_inline
+def _write_ids(target: Bytes, context: Context, batch: Batch, keys: Array[UInt32], ids: Array[ResultId]) -> Bytes:
+    for row in range(min(_PREFETCH_DISTANCE, len(keys))):
+        _locate_id(context, batch, keys[row], ids[row])
+    for row in range(len(keys)):
+        if row + _PREFETCH_DISTANCE < len(keys):
+            _locate_id(context, batch, keys[row + _PREFETCH_DISTANCE], ids[row + _PREFETCH_DISTANCE])
         result, start = ids[row], target
         if not is_likely(len(result.chunks) != 0):
             target = _write_encoded_id(start, result.data)
@@ -148,10 +175,11 @@ def _close_array(start: Bytes, end: Bytes) -> Bytes:
 
 
 @compile_helper
-def _write_body(target: Bytes, fragments: Bytes, request: RequestState, ids: Array[ResultId]) -> Bytes:
-    values, count = request.result_values, request.result_count
+def _write_body(target: Bytes, context: Context, batch: Batch, request: RequestState, writer: ResponseWriter) -> Bytes:
+    values, count, fragments = request.result_values, request.result_count, writer.fragments
     start = _open_array(target, _get_fragment(fragments, _DEGRADED_BODY_START if request.is_degraded else _BODY_START))
-    start = _open_array(_close_array(start, _write_ids(start, ids[:count])), _get_fragment(fragments, _SCORES_KEY))
+    end = _write_ids(start, context, batch, request.result_keys[:count], writer.ids)
+    start = _open_array(_close_array(start, end), _get_fragment(fragments, _SCORES_KEY))
     start = _open_array(
         _close_array(start, _write_scores(start, values, count)), _get_fragment(fragments, _SOURCES_KEY)
     )
@@ -171,46 +199,14 @@ def _prepend_http_head(writer: ResponseWriter, body_start: int, body_length: int
     return start - len(head)
 
 
-@compile_helper
-def _find_new_id(context: Context, batch: Batch, key: int) -> Bytes:
-    encoded_id = batch.peer_new_ids
-    if len(encoded_id) == 0:
-        return get_new_id(context.live.items, key)
-    batch.peer_new_ids = encoded_id[measure_ids(encoded_id, 1) :]
-    return encoded_id
-
-
-@compile_helper
-def _locate_ids(context: Context, batch: Batch, request: RequestState, ids: Array[ResultId]) -> None:
-    table, keys, count = context.graph.item_ids, request.result_keys, request.result_count
-    read_size = 0
-    for row in range(count):
-        result = ids[row]
-        if not is_likely(keys[row] < table.row_count):
-            result.data, result.chunks = _find_new_id(context, batch, keys[row]), result.chunks[:0]
-            continue
-        part = find_part(table, keys[row])
-        result.data, result.chunks = get_cell(part, keys[row]), part.cell_format.chunks
-        read_size = part.cell_format.read_size
-    for row in range(count):
-        prefetch_element(ids[row].data, 0)
-    for row in range(count):  # A cell can cross a cache line.
-        prefetch_element(ids[row].data, read_size - 1)
-
-
 @compile_entry
 def write_responses(context: Context, batch: Batch, writer: ResponseWriter) -> int:
-    """Return the number of degraded responses. Each is written while the next one's IDs are loaded into the cache."""
+    """Return the number of degraded responses."""
     head_size, end, degraded_count = len(_get_fragment(writer.fragments, _HTTP_HEAD)), 0, 0
-    ids, next_ids = writer.ids[:MAX_COUNT], writer.ids[MAX_COUNT:]
-    for row in range(-1, batch.request_count):
-        if row + 1 < batch.request_count:
-            _locate_ids(context, batch, batch.requests[row + 1], next_ids)
-        if row >= 0:
-            request, body_start = batch.requests[row], end + head_size + _MAX_LENGTH_DIGITS + 4
-            end = len(writer.output) - len(_write_body(writer.output[body_start:], writer.fragments, request, ids))
-            start = _prepend_http_head(writer, body_start, end - body_start) if head_size != 0 else body_start
-            writer.vectors[2 * row], writer.vectors[2 * row + 1] = get_array_address(writer.output[start:]), end - start
-            degraded_count += request.is_degraded
-        ids, next_ids = next_ids, ids
+    for row in range(batch.request_count):
+        request, body_start = batch.requests[row], end + head_size + _MAX_LENGTH_DIGITS + 4
+        end = len(writer.output) - len(_write_body(writer.output[body_start:], context, batch, request, writer))
+        start = _prepend_http_head(writer, body_start, end - body_start) if head_size != 0 else body_start
+        writer.vectors[2 * row], writer.vectors[2 * row + 1] = get_array_address(writer.output[start:]), end - start
+        degraded_count += request.is_degraded
     return degraded_count

@@ -35,6 +35,7 @@ _MIN_COUNT_OCTAVES = -4.0
 _AGE_UNIT = 900
 _MAX_AGE = 365 * 86400
 _SESSION_MS = 1_800_000
+_PREFETCH_DISTANCE = 24
 
 
 @compile_inline
@@ -48,13 +49,9 @@ def _split_sums(context: Context, request: RequestState) -> None:
     accumulator, fusion, count = context.accumulator, context.fusion, context.fusion.candidate_count
     positions, rows, repeats = fusion.positions, fusion.rows, accumulator.repeats
     totals, first_values, remainders = get_column(fusion, TOTAL), get_column(fusion, FIRST_SEED), get_column(fusion, 0)
-    scores, values = accumulator.scores, accumulator.values
-    for row in range(count):
-        positions[row] = position = get_result_position(accumulator, row)
-        totals[row] = remainders[row] = scores[position]
-        first_values[row] = values[position]
-    for row in range(count):
-        rows[positions[row]] = FIRST_ROW + row
+    values = accumulator.values
+    copy_elements(totals, fusion.totals, count)
+    copy_elements(remainders, fusion.totals, count)
     repeat, repeat_end = accumulator.later_repeat_start, accumulator.later_repeat_end
     for source in range(1, SOURCE_COUNT):
         start, end = context.source_ranges[source].start, context.source_ranges[source].end
@@ -64,7 +61,7 @@ def _split_sums(context: Context, request: RequestState) -> None:
             store_vector(sums, block, replace_lanes(load_vector(first_values, block), other_lanes, 0))
         while repeat < repeat_end and repeats[repeat] >> 16 < end:
             position, first = repeats[repeat] >> 16, repeats[repeat] & 0xFFFF
-            padded_sums[rows[first]] += values[position] if position != first else 0
+            padded_sums[rows[first]] += values[position] & -int(position != first)
             repeat += 1
         for block in range(0, count, LANE_COUNT):
             store_vector(remainders, block, load_vector(remainders, block) - load_vector(sums, block))
@@ -76,11 +73,20 @@ def _split_sums(context: Context, request: RequestState) -> None:
 
 
 @compile_helper
-def _read_counters(context: Context, now: int) -> None:
-    """An item without a counter has no users, no counts and the highest age."""
-    fusion, counters, keys = context.fusion, context.live.counters, context.fusion.keys
-    columns = get_column(fusion, 0)
-    for row in range(fusion.candidate_count):
+def _read_candidates(context: Context, now: int) -> None:
+    """Read the accumulator and the counters in one loop, whose work overlaps the counters' cache misses.
+
+    An item without a counter has no users, no counts and the highest age.
+    """
+    fusion, counters, accumulator = context.fusion, context.live.counters, context.accumulator
+    columns, keys, count = get_column(fusion, 0), fusion.keys, fusion.candidate_count
+    for row in range(min(_PREFETCH_DISTANCE, count)):
+        prefetch_counter(counters, keys[row])
+    for row in range(count):
+        prefetch_counter(counters, keys[min(row + _PREFETCH_DISTANCE, count - 1)])
+        fusion.positions[row] = position = get_result_position(accumulator, row)
+        fusion.totals[row], fusion.rows[position] = accumulator.scores[position], FIRST_ROW + row
+        columns[COLUMN_LENGTH * FIRST_SEED + row] = accumulator.values[position]
         counter, log_counts = get_counter(counters, keys[row]), get_log_counts(counters, keys[row])
         mask = -int(counter.key == keys[row])
         columns[COLUMN_LENGTH * USER_COUNT + row] = counter.user_count & mask
@@ -103,16 +109,13 @@ def _convert_to_logarithms(fusion: Fusion, feature: int, scale: Float32) -> None
 def write_features(context: Context, request: RequestState) -> None:
     """Describe the candidates of the last selection, and write their totals to `fusion.totals`."""
     fusion, counters, now_ms = context.fusion, context.live.counters, context.live.clock.now_ms
-    for row in range(fusion.candidate_count):
-        prefetch_counter(counters, fusion.keys[row])
+    _read_candidates(context, now_ms // 1000)
     _split_sums(context, request)
-    copy_elements(fusion.totals, get_column(fusion, TOTAL), fusion.candidate_count)
     for source in range(SOURCE_COUNT):
         _convert_to_logarithms(fusion, source, _SHARE_SCALE / max(context.source_ranges[source].share, 1.0))
     _convert_to_logarithms(fusion, TOTAL, _SHARE_SCALE / TOTAL_SCORE)
     _convert_to_logarithms(fusion, FIRST_SEED, _SHARE_SCALE / max(context.source_ranges[0].share, 1.0))
 
-    _read_counters(context, now_ms // 1000)
     _convert_to_logarithms(fusion, USER_COUNT, fusion.sample_share)
     _convert_to_logarithms(fusion, AGE, 1 / _AGE_UNIT)
     min_octaves = _MIN_COUNT_OCTAVES - math.log2(fusion.sample_share)

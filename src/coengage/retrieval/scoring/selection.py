@@ -83,6 +83,15 @@ def _select_positions(accumulator: Accumulator, count: int) -> int:
     store_vector(best_scores, selected_count, fill_lanes(-1))
     guess = threshold * selected_count // count
     threshold = _find_threshold(best_scores, selected_count, count, count, guess)
+    if _count_at_least(best_scores, selected_count, threshold) == count:  # No tie at the cutoff.
+        kept_count = 0
+        for block in range(0, selected_count, LANE_COUNT):
+            block_scores, positions = load_vector(best_scores, block), load_vector(selected, block)
+            lanes = block_scores >= threshold << SCORE_SHIFT
+            store_lanes(selected, kept_count, positions, lanes)
+            store_lanes(best_scores, kept_count, block_scores, lanes)
+            kept_count += count_lanes(lanes)
+        return count
     better_count = _count_at_least(best_scores, selected_count, threshold + 1)
     kept_count, tie_count = 0, 0
     for index in range(selected_count):
