@@ -61,7 +61,8 @@ def start_pod(directory, name, container, addresses, own_name_on_loopback):
     )
     environment = {key: os.environ[key] for key in ("PATH", "XDG_CACHE_HOME")} | {"TMPDIR": f"{data_directory}/tmp"}
     for variable in container["env"]:
-        value = variable.get("value", name).replace("$(COENGAGE_NODE__NAME)", name)
+        fields = {"COENGAGE_NODE__NAME": name, "COENGAGE_NODE__ZONE": ""}  # Of the pod, which has no zone label.
+        value = fields.get(variable["name"], variable.get("value")).replace("$(COENGAGE_NODE__NAME)", name)
         value = value.replace("/etc/", f"{directory}/etc/").replace("/var/lib/coengage", str(data_directory))
         environment[variable["name"]] = value
     if own_name_on_loopback:

@@ -8,6 +8,9 @@ rollingImage: ""
 clusterSecret: coengage-cluster
 # A TLS Secret for the public port. If it is empty, that port has plain HTTP, for when a load balancer ends TLS.
 publicTlsSecret: coengage-tls
+# Each role spreads over the values of this label of the machines. A pod's own label of this name is its node.zone.
+# Set it to "" if the machines lack the label.
+zoneLabel: topology.kubernetes.io/zone
 serviceType: ClusterIP
 # Overrides of cluster.toml, such as {build: {refresh_interval: 30m}}. Give a table as a TOML string.
 settings: {}

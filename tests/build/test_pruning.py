@@ -121,10 +121,10 @@ def test_only_seed_items_and_similar_items_read_beyond_a_pruned_list(events, pru
     assert items and set(items) <= {item for seed_id in seed_ids for item, _ in graph.read_item_list(seed_id)}
 
 
-def test_recommender_without_memory_for_lists_answers_from_the_other_sources(events):
-    recommender = Recommender.fit(events, create_config(0), on_progress=None)
-    result = recommender.recommend(events["user_id"][0].as_py())
-    assert recommender.manifest.replicated_list_share == 0
+def test_version_without_memory_for_lists_answers_from_the_other_sources(events, tmp_path):
+    manifest = Version(events, tmp_path, 1000, shard_count=1).manifest
+    result = Recommender(manifest, tmp_path, lambda: NOW_MS / 1000).recommend(events["user_id"][0].as_py())
+    assert manifest.replicated_list_share == 0
     assert len(result.items) == 200 and not any(sources & U2I2I for sources in result.sources)
 
 

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from coengage.build.executor import RowFiles
+from coengage.build.executor import RowFiles, encode_output
 from coengage.build.executors.file_exchange import UnreadableFileError
 from coengage.build.executors.remote_store import RemoteStore
 from coengage.build.executors.transfer_queue import TransferQueue
@@ -38,6 +38,19 @@ def silent_address(first_port):
 async def read_second_row(store, file):
     rows = await asyncio.to_thread(store.read_rows, RowFiles([file]), np.array([1]), np.array([1]))
     return copy_rows(rows).get_row(0)
+
+
+async def test_copies_go_to_another_zone(tmp_path, holder, first_port):
+    async with (
+        start_holder(tmp_path / "remote", first_port + 4) as (remote_address, _),
+        open_exchange(tmp_path / "writer", [], OWN_ADDRESS) as exchange,
+    ):
+        zones = {OWN_ADDRESS: "a", holder[0]: "a", remote_address: "b"}
+        exchange.set_peers(zones, zones)
+        for index in range(10):
+            file, chunks = encode_output("build", f"file-{index}", ARRAYS)
+            copied = await exchange.add_copies(replace(file, addresses=(OWN_ADDRESS,)), chunks, 2)
+            assert copied.addresses == (OWN_ADDRESS, remote_address)
 
 
 async def test_rows_of_interleaved_local_and_remote_files_keep_their_order(tmp_path, holder):
@@ -86,7 +99,7 @@ async def test_file_keeps_one_copy_once_the_only_peer_is_unresponsive(tmp_path, 
     async with open_exchange(tmp_path, [silent_address], OWN_ADDRESS) as exchange:
         store = RemoteStore(exchange, "build")
         file = await asyncio.to_thread(store.write_arrays, "number", ARRAYS)
-        asyncio.get_running_loop().call_later(0.1, exchange.set_peers, [], [])
+        asyncio.get_running_loop().call_later(0.1, exchange.set_peers, {}, [])
         assert pickle.loads(await asyncio.to_thread(store.pickle_value, file)).addresses == (OWN_ADDRESS,)
 
 

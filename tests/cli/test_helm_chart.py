@@ -36,6 +36,14 @@ def test_scenarios_keep_their_names():
     assert load_config(None, {"COENGAGE_SCENARIOS": value}).scenarios["Feed-b"].count == 5
 
 
+def test_every_role_spreads_by_zone_and_learns_its_zone():
+    output = render_chart("--set=image=a").stdout
+    assert output.count("topologyKey: topology.kubernetes.io/zone") == 4
+    assert len(re.findall(r"COENGAGE_NODE__ZONE.*labels\['topology.kubernetes.io/zone'\]", output)) == 4
+    assert not load_config(None, {"COENGAGE_NODE__ZONE": ""}).node.zone  # A pod without the label.
+    assert "zone" not in render_chart("--set=image=a,zoneLabel=").stdout.lower()
+
+
 def test_stopped_chart_has_no_pods():
     assert re.findall(r"replicas: (\d+)", render_chart("--set=image=a,stopped=true").stdout) == ["0"] * 4
 

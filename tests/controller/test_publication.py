@@ -19,6 +19,7 @@ from coengage.live.version_size import estimate_version_bytes
 from coengage.publication import lease as version_lease
 from coengage.publication import switch
 from coengage.publication.commands import read_status
+from coengage.publication.handover import SUCCESSOR_TIMEOUT
 from coengage.publication.progress import BuildError
 from coengage.publication.records import PublicationState, ServerReport, Snapshot
 from coengage.publication.store import (
@@ -300,9 +301,23 @@ async def test_remaining_servers_take_over_a_shard_without_servers(cluster):
     remaining = [server for server in servers if server.host.shards[1] == 0]
     for server in set(servers) - set(remaining):
         await cancel_task(server.task)
-    await wait_for_version(remaining, 2)
-    assert {server.host.shards[2] for server in remaining} == {0, 1}
-    assert cluster.loop.publication.previous is None
+    await wait_for(lambda: {server.host.shards.get(1) for server in remaining} == {0, 1}, "the takeover")
+    await wait_for_version(remaining, 1)
+    assert cluster.loop.publication.last_version == 1
+
+
+async def test_last_replica_stops_only_after_another_server_has_loaded_its_shard(cluster):
+    first, last, spare = await start_servers(cluster, "abc")
+    for server in first, spare:
+        server.host.replay_allowed.clear()
+    handover = asyncio.create_task(last.reconciler.hand_over_shard())
+    await wait_for(lambda: 1 in (first.host.shards.get(1), spare.host.shards.get(1)), "the successor's load")
+    assert not handover.done() and last.shared.read().version == 1
+    for server in first, spare:
+        server.host.replay_allowed.set()
+    await handover
+    assert {server.host.shards[server.shared.read().version] for server in (first, spare)} == {0, 1}
+    await asyncio.wait_for(first.reconciler.hand_over_shard(), SUCCESSOR_TIMEOUT / 2)  # No server is left for that.
 
 
 async def test_all_servers_restart_without_a_controller(cluster):

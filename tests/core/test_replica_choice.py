@@ -48,3 +48,11 @@ def test_one_fast_replica_does_not_get_all_requests(replicas):
 def test_the_preferred_replica_is_left_for_all_others_only_if_it_is_slow(replicas):
     assert count_choices(replicas, [0.0005] * 4, 2000, preferred=replicas[0])[0] > 1950
     assert min(count_choices(replicas, [0.005] + [0.0005] * 3, 2000, preferred=replicas[0])[1:]) > 500
+
+
+def test_the_replica_in_this_zone_is_left_only_if_it_is_slow(replicas):
+    for replica in replicas[1:]:
+        replica.is_remote = True
+    assert count_choices(replicas, [0.004] + [0.005] * 3, 4000)[0] > 3800
+    count_choices(replicas, [0.02] + [0.005] * 3, 200)
+    assert count_choices(replicas, [0.02] + [0.005] * 3, 4000)[0] <= 4000 / PROBE_INTERVAL

@@ -91,6 +91,17 @@ def check_failover(history):
                     yield call, call.result is not None and call.end - call.start < _MAX_FAILOVER_SECONDS
 
 
+def check_zone_loss(history):
+    """The library's reads and writes succeed from the loss of one whole zone until the cluster has recovered."""
+    faults = select_faults(history)
+    calls = [call for call in history if call.client == "library" and "stale_after" not in call.error]
+    for fault in faults:
+        if "lost_zone" in fault.result and not count_overlaps(fault, faults):
+            for call in calls:
+                if fault.start < call.end and call.start < fault.end:
+                    yield call, call.result is not None
+
+
 def check_storage_outage(history):
     """The library's reads succeed while storage nodes, however many, are the only nodes that are down."""
     faults = select_faults(history, SERVING_ROLES)

@@ -30,6 +30,7 @@ from tests.faults.flood import FloodWorkload
 from tests.faults.history import read_history, select_successes
 from tests.faults.host_faults import (
     HOST_FAULTS,
+    ZONE_FAULTS,
     fill_disk,
     get_host,
     isolate_nodes,
@@ -55,16 +56,21 @@ from tests.faults.workload import BusyWorkload, RollbackWorkload, Workload, reco
 from tests.faults.write_paths import ImportWorkload, WriteIdWorkload
 
 NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 3}
+SERVER_ZONES = "abacbc"  # An assignment to two shards by name alone would put one in a single zone.
 ROLES = ("storage", "server", "controller", "worker")
 FAULTS = PROCESS_FAULTS + HOST_FAULTS
 FILE_FAULTS = (overwrite_open_files, truncate_open_files, delete_open_files)
 DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness limit.
 STORAGE_DURATIONS = (*DURATIONS, 10, 10.5, 11, 27)  # Around the exclusion of an absent node.
+ZONE_DURATIONS = (8, 30)  # Before and after the eviction of its servers.
 
 
-def create_isolated_deployment(directory, config_name, node_counts=NODE_COUNTS, shard_count=None):
+def create_isolated_deployment(directory, config_name, node_counts=NODE_COUNTS, shard_count=None, has_zones=False):
     hosts = map(get_host, itertools.count())
     hosts_by_option = {option: list(itertools.islice(hosts, count)) for option, count in node_counts.items()}
+    for option, option_hosts in hosts_by_option.items() if has_zones else ():
+        zones = itertools.cycle(SERVER_ZONES if option == "servers" else "abc")
+        option_hosts[:] = [f"{host}@{zone}" for host, zone in zip(option_hosts, zones, strict=False)]
     settings = CONFIGS[config_name] | {"node": {"threads": 2}}
     if shard_count:
         settings["serving"] = settings["serving"] | {"shards": shard_count}
@@ -107,6 +113,13 @@ def generate_steps(deployment, generator):
                 yield step._replace(faults=[(start_server_without_controllers, node)])
             if fault is pause_node:
                 yield step._replace(faults=[(slow_node, node)])
+
+
+def generate_zone_steps(deployment, generator):
+    cases = list(itertools.product(ZONE_FAULTS, "abc", ZONE_DURATIONS))
+    while True:
+        for fault, zone, duration in generator.sample(cases, len(cases)):
+            yield Step([(fault, node) for node in deployment.get_zone_nodes(zone)], duration, generator.random() < 0.4)
 
 
 def compute_ingest_gaps(history):
@@ -203,6 +216,7 @@ async def run_until_eof(workload):
 @click.option("--write-ids", "has_write_ids", is_flag=True, help="Send live events three times, with a write ID.")
 @click.option("--imports", "has_imports", is_flag=True, help="With --config archive, import batches on the workers.")
 @click.option("--swaps", "has_swaps", is_flag=True, help="Swap each version in by halves, and time the faults by that.")
+@click.option("--zones", "has_zones", is_flag=True, help="Spread the nodes over three zones, and fail whole zones.")
 @click.option("--servers", "server_count", default=NODE_COUNTS["servers"], show_default=True)
 @click.option("--shards", "shard_count", default=2, show_default=True)
 @click.option("--overlap", "has_overlap", is_flag=True, help="Start each fault while earlier ones last.")
@@ -224,6 +238,7 @@ def main(
     has_write_ids,
     has_imports,
     has_swaps,
+    has_zones,
     server_count,
     shard_count,
     has_overlap,
@@ -248,8 +263,9 @@ def main(
         )
     else:
         node_counts = NODE_COUNTS | {"servers": server_count}
-        deployment = create_isolated_deployment(output_directory, config_name, node_counts, shard_count)
-        steps = (generate_swap_steps if has_swaps else generate_steps)(deployment, random.Random(seed))
+        deployment = create_isolated_deployment(output_directory, config_name, node_counts, shard_count, has_zones)
+        generate = generate_swap_steps if has_swaps else generate_zone_steps if has_zones else generate_steps
+        steps = generate(deployment, random.Random(seed))
         steps = itertools.islice(
             (step for step in steps if re.search(fault_pattern, step.describe_faults())), fault_count
         )

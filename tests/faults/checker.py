@@ -9,6 +9,7 @@ import itertools
 import math
 from typing import NamedTuple
 
+from coengage.publication.switch import REASSIGNMENT_TIMEOUT
 from tests.faults import dataset
 from tests.faults.history import get_setting, group_by_key, select_successes
 from tests.faults.periods import (
@@ -455,7 +456,8 @@ def check_shard_isolation(history):
                     if read.status:
                         yield read, read.status == 200
                 elif read.result:  # The remaining servers have taken the shard over.
-                    yield read, read.result["version"] > fault.result["version"]
+                    is_lent = read.end > start_time + REASSIGNMENT_TIMEOUT
+                    yield read, is_lent or read.result["version"] > fault.result["version"]
     yield from excuse_stalls(history, responsiveness)
 
 

@@ -25,6 +25,7 @@ class Node:
         self.name, self.role = config_path.stem, config_path.stem.partition("-")[0]
         self.config_path, self.config = config_path, load_config(config_path)
         self.host, self.data_directory = self.config.node.host, self.config.node.data_directory
+        self.zone = self.config.node.zone
         self.command = [*_COMMAND, "node", self.role, "--config", config_path, "--supervised"]
         self.process = self.environment = None
         self.exit_times = []  # Of the exits that no fault has requested.
@@ -81,6 +82,9 @@ class Deployment:
 
     def get_nodes(self, role):
         return [node for node in self.nodes if node.role == role]
+
+    def get_zone_nodes(self, zone):
+        return [node for node in self.nodes if node.zone == zone]
 
     @contextlib.asynccontextmanager
     async def run_nodes(self):

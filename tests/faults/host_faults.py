@@ -10,7 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from tests.faults.process_faults import pause_node
+from tests.faults.process_faults import kill_node, pause_node
 
 _CLIENT_ADDRESS = "10.0.1.1"
 _NODE_SUBNET = "10.0.0.0/24"
@@ -84,17 +84,21 @@ def partition_node(node, _generator):
     return _drop_packets(node, ["input", "output"])
 
 
-def _partition_from_role(node, role):
-    hosts = ", ".join(peer.host for peer in node.deployment.get_nodes(role))
+def _partition_from_nodes(node, peers):
+    hosts = ", ".join(peer.host for peer in peers)
     return _drop_packets(node, ["input", "output"], peers=f"{{ {hosts} }}")
 
 
 def partition_from_storage(node, _generator):
-    return _partition_from_role(node, "storage")
+    return _partition_from_nodes(node, node.deployment.get_nodes("storage"))
 
 
 def partition_from_servers(node, _generator):
-    return _partition_from_role(node, "server")
+    return _partition_from_nodes(node, node.deployment.get_nodes("server"))
+
+
+def partition_from_other_zones(node, _generator):
+    return _partition_from_nodes(node, [peer for peer in node.deployment.nodes if peer.zone != node.zone])
 
 
 def drop_one_way_packets(node, generator):
@@ -174,4 +178,5 @@ NETWORK_FAULTS = (
     drop_one_way_packets,
     drop_one_way_connections,
 )
+ZONE_FAULTS = (kill_node, pause_node, partition_from_other_zones)  # Each applies to all nodes of a zone.
 HOST_FAULTS = (*NETWORK_FAULTS, fill_disk, shift_clock, start_with_clock_ahead, start_with_clock_behind, suspend_node)

@@ -28,6 +28,7 @@ from tests.faults.host_faults import (
     start_with_clock_ahead,
     suspend_node,
 )
+from tests.faults.process_faults import kill_node
 from tests.faults.scenario import Step, run_scenario
 from tests.faults.swaps import force_swaps
 from tests.faults.verdicts import check_history
@@ -45,6 +46,7 @@ class Mutation(NamedTuple):
     node_groups: tuple = (("server-0",), ("server-1",))  # Each group gets `fault` in turn.
     create_workload: type = Workload
     has_swaps: bool = False
+    has_zones: bool = False
 
 
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
@@ -227,6 +229,15 @@ MUTATIONS = {
         node_groups=WORKER,
         has_swaps=True,
     ),
+    "placement_without_zones": Mutation(
+        "zone_loss",
+        "core/placement.py",
+        "Location(zone or host, host)",
+        "Location(host, host)",
+        fault=kill_node,
+        node_groups=(("controller-0", "server-0", "server-2", "storage-0", "worker-0"),),
+        has_zones=True,
+    ),
     "no_forwarding_during_swap": Mutation(
         "availability",
         "roles/server/versions/reconciler.py",
@@ -240,7 +251,7 @@ MUTATIONS = {
 
 def count_violations(directory, mutation):
     directory.mkdir()
-    deployment = create_isolated_deployment(directory, mutation.config_name)
+    deployment = create_isolated_deployment(directory, mutation.config_name, has_zones=mutation.has_zones)
     if mutation.has_swaps:
         force_swaps(deployment)
     steps = [

@@ -101,6 +101,9 @@ async def wait_for_members(nodes):
 async def inject_step(step, recorder, generator):
     """Run `step`, and record it as a "fault" operation that lasts until the exit. A fault may yield result fields."""
     result = {"duration": step.duration, "during_switch": step.during_switch}
+    nodes = [node for _, node in step.faults]
+    if nodes and nodes[0].zone and nodes == nodes[0].deployment.get_zone_nodes(nodes[0].zone):
+        result["lost_zone"] = nodes[0].zone
     operation = Operation("fault", step.describe_faults(), "", read_time())
     try:
         async with contextlib.AsyncExitStack() as stack:

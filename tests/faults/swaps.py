@@ -12,7 +12,7 @@ import tomli_w
 from coengage import UnavailableError
 from coengage.etcd.client import EtcdClient
 from coengage.publication.store import SnapshotReader
-from tests.faults.host_faults import partition_node
+from tests.faults.host_faults import ZONE_FAULTS, partition_node
 from tests.faults.periods import SETTLING_SECONDS
 from tests.faults.process_faults import kill_node, pause_node, slow_node
 from tests.faults.recorder import REQUEST_TIMEOUT
@@ -25,7 +25,7 @@ _FAULT_FREE_SECONDS = 30  # Longer than a build and its swap.
 
 class SwapStep(NamedTuple):
     fault: Callable
-    target: str  # "first_half", "second_half", "controllers" or "storage".
+    target: str  # "first_half", "second_half", "controllers", "storage", or a half's name and "_zone".
     phase: str
     duration: float
 
@@ -97,7 +97,7 @@ async def change_shard_count(node, generator):
     await _set_shard_count(node.deployment, shard_count, generator)
 
 
-def generate_swap_steps(_deployment, generator):
+def generate_swap_steps(deployment, generator):
     server_faults = (kill_node, pause_node, slow_node, partition_node)
     cases = [
         *itertools.product(server_faults, ("first_half", "second_half"), _PHASES),
@@ -105,6 +105,8 @@ def generate_swap_steps(_deployment, generator):
         *itertools.product([kill_node, pause_node], ["storage"], _PHASES),
         (change_shard_count, "controllers", "second_load"),
     ]
+    if deployment.nodes[0].zone:
+        cases = list(itertools.product(ZONE_FAULTS, ("first_half_zone", "second_half_zone"), _PHASES))
     while True:
         for case in generator.sample(cases, len(cases)):
             yield SwapStep(*case, generator.choice(_DURATIONS))
@@ -118,8 +120,9 @@ async def inject_during_swaps(deployment, steps, recorder, generator):
         elif target == "storage":
             nodes = deployment.get_nodes("storage")
         else:
-            half = [node for node in servers if (node.name in first_half) == (target == "first_half")]
-            nodes = [generator.choice(half or servers)]
+            half = [node for node in servers if (node.name in first_half) == target.startswith("first_half")]
+            node = generator.choice(half or servers)
+            nodes = deployment.get_zone_nodes(node.zone) if target.endswith("_zone") else [node]
         step = Step([(fault, node) for node in nodes], duration, during_switch=True)
         await inject_recoverable_step(deployment, step, recorder, generator, swap_phase=f"{target} {phase}")
     await asyncio.sleep(SETTLING_SECONDS + _FAULT_FREE_SECONDS)

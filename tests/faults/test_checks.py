@@ -219,6 +219,13 @@ def test_library_must_be_served_without_storage_nodes(result, is_valid):
     assert is_accepted(availability_checks.check_storage_outage, fault, read) == is_valid
 
 
+@pytest.mark.parametrize(("offset", "is_valid"), [(2, True), (None, False)])
+def test_library_must_be_served_without_one_zone(offset, is_valid):
+    fault = create_fault("kill_node server-0, kill_node storage-0", 10, 20, lost_zone="a")
+    call = create_write("batch", 0, 18, offset, client="library")
+    assert is_accepted(availability_checks.check_zone_loss, fault, call) == is_valid
+
+
 def test_check_without_a_case_fails_unless_it_is_optional():
     history, verdicts = create_history(), {"pool": Verdict(1, []), "shard_isolation": Verdict(0, [])}
     assert list_failures(history, verdicts) == ["shard_isolation: the history has no case"]

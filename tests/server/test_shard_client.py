@@ -14,6 +14,7 @@ from coengage.config import Config
 from coengage.core import replica_choice
 from coengage.core.errors import OverloadError, UnavailableError
 from coengage.core.retry_budget import RESERVED_RETRY_COUNT, RetryBudget
+from coengage.publication.records import ServerReport, ShardLoadState
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.messages import RANK_REQUESTS, READ_USER_IDS, encode_message
 from coengage.retrieval.replies import answer_message
@@ -25,7 +26,7 @@ from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.hedge_delay import HedgeDelay
 from coengage.roles.server.shards.peer import AVOIDED, FRESH, HEALTHY, OVERLOADED, READ, SHARD_PORT_OFFSET, UNRESPONSIVE
 from coengage.roles.server.shards.service import MessageQueue, ShardService
-from coengage.roles.server.versions.routes import ShardRoute
+from coengage.roles.server.versions.routes import ShardRoute, order_by_group, update_routes
 from coengage.transport.credentials import write_credentials
 from coengage.transport.peer_transport import PeerTransport
 from tests.support.clocks import use_virtual_time
@@ -108,6 +109,16 @@ async def wait_for_reply(read_shards, expected_reply):
         return (await read_shards())[0][0] == expected_reply
 
     await wait_until_async(has_reply, f"the reply {expected_reply}")
+
+
+def test_routes_start_with_the_replicas_in_the_own_zone():
+    reports = [
+        ServerReport(name, f"{name}:1", {VERSION: ShardLoadState(shard, "ready")}, zone=zone)
+        for name, shard, zone in [("a", 0, "x"), ("b", 0, "y"), ("c", 1, "y"), ("d", 1, "x")]
+    ]
+    routes = update_routes([ShardRoute()] * 2, VERSION, reports, "a")
+    assert [route.remote for route in routes] == [("b:1",), ("c:1",)]
+    assert order_by_group(routes, "a:1") == [["a:1", "b:1"], ["d:1", "c:1"]]
 
 
 async def test_each_shard_answers_and_a_lagging_one_is_reported():

@@ -59,6 +59,31 @@ def test_build_is_due_if_it_makes_the_graph_servable(next_shard_count, needs_bui
         assert switch.is_shard_lost == expected
 
 
+@pytest.mark.parametrize(
+    ("storage_zones", "server_zones", "expected"),
+    [
+        ("abc", "abca", []),
+        ("aaa", "aaaa", []),  # One machine, or one zone on purpose.
+        ("aab", "abbb", ["zone a would take the storage majority", "zone b would take shard 1"]),
+        ("abc", "aaa", ["zone a would take shard 0, shard 1"]),
+    ],
+)
+@pytest.mark.parametrize("has_zones", [True, False])
+def test_status_names_what_the_loss_of_one_zone_would_take(storage_zones, server_zones, expected, has_zones):
+    nodes = [
+        NodeInfo(
+            f"{role}-{index}", role, f"{zone}{f'-{index}' * has_zones}:{index}", 0, zone=zone if has_zones else None
+        )
+        for role, zones in (("storage", storage_zones), ("server", server_zones))
+        for index, zone in enumerate(zones)
+    ]
+    current = records.VersionRecord(1, VERSION.graph, {f"server-{index}": index // 2 for index in range(4)})
+    config = parse_config({"cluster": {"storage_nodes": [node.address for node in nodes[:3]]}})
+    state = ClusterState(config, replace(create_state().controller, current=current), Members(nodes, []))
+    texts = [problem.text.removeprefix("the loss of ") for problem in list_problems(state) if "zone" in problem.text]
+    assert texts == (expected if has_zones or len(server_zones) == 4 else ["zone a would take shard 0"])
+
+
 def test_only_shared_settings_are_compared():
     node = create_node("worker-1", log={"archive": "/archive"}, node={"threads": 3}, serving={"shards": 5})
     texts = [problem.text for problem in list_problems(create_state(node)) if "differs" in problem.text]

@@ -113,10 +113,15 @@ class Simulation:
                 for min_version in waiters + server.lease.take_leased_waiters(self.read_clock(server)):
                     self.check_response(server, min_version, "confirmed responses")
                 self.update_load_states(server, snapshot.publication)
-                report = ServerReport(server.name, "", dict(server.load_states), server.lease.acknowledged_version)
+                report = self.create_report(server)
                 if snapshot.reports.get(server.instance) != report and self.now >= server.reports_lost_until:
                     yield lambda report=report: self.put_report(server.instance, report)
             yield self.random.random()
+
+    def create_report(self, server):
+        return ServerReport(
+            server.name, f"{server.name}:1", dict(server.load_states), server.lease.acknowledged_version
+        )
 
     def update_load_states(self, server, publication):
         for record in (publication.current, publication.pending):

@@ -1,7 +1,7 @@
 """The simulation of the version switch with servers that hold one version, and whose loads take time.
 
-Each run publishes two versions after the first, with at most one faulty server. It measures for how long some shard
-has no server that can answer.
+Each run publishes two versions after the first, with at most one fault. It measures for how long some shard has no
+server that can answer.
 """
 
 import heapq
@@ -9,6 +9,9 @@ import math
 from collections import defaultdict
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from coengage.publication.handover import is_handover_pending
 from coengage.publication.records import ShardLoadState
 from coengage.publication.switch import Proposal
 from coengage.roles.server.versions.held_versions import UNLOAD_DELAY
@@ -19,7 +22,7 @@ SLOW_FACTOR = 20
 MEMBERSHIP_SECONDS = 10
 SAMPLE_INTERVAL = 0.25
 MAX_SECONDS = 6000
-FAULTS = "kill", "restart", "pause", "slow"
+FAULTS = "kill", "restart", "pause", "slow"  # Of one server, or with `zones` of one zone.
 
 
 class Outcome(NamedTuple):
@@ -28,11 +31,16 @@ class Outcome(NamedTuple):
 
 
 class SwapSimulation(Simulation):
-    def __init__(self, seed, server_count, shard_counts, fault=None, resident_count=1, **classes):
-        """`shard_counts` has one element per version."""
+    def __init__(self, seed, server_count, shard_counts, fault=None, resident_count=1, zones=None, **classes):
+        """`shard_counts` has one element per version, and `zones` one per server.
+
+        Further faults act on all replicas of a shard: "stop" sends SIGTERM, and "shrink" kills all but one.
+        """
+        self.zones = {f"server-{index}": zone for index, zone in enumerate(zones or ())}
+        self.stop_times = {}  # By server name.
         self.shard_counts, self.fault, self.resident_count = shard_counts, fault, resident_count
-        self.download_ends = defaultdict(dict)  # By process instance and build ID.
-        self.load_ends = defaultdict(dict)  # By process instance and version, for the versions in memory.
+        self.download_ends = defaultdict(dict)  # By process instance, and by build ID and shard.
+        self.load_ends = defaultdict(dict)  # By process instance, and by the version and shard in memory.
         self.pause_starts, self.slow_names = {}, set()
         self.proposal_times, self.publication_seconds, self.unserved_seconds = {}, 0, 0
         super().__init__(seed, server_count=server_count, **classes)
@@ -47,7 +55,8 @@ class SwapSimulation(Simulation):
         return Outcome(self.unserved_seconds, self.publication_seconds)
 
     def is_finished(self):
-        return self.counts["commits"] >= len(self.shard_counts) and self.is_settled()
+        is_published = self.counts["commits"] >= len(self.shard_counts)
+        return is_published and self.is_settled() and not any(server.name in self.stop_times for server in self.servers)
 
     def is_settled(self):
         return all(self.is_ready(server) for server in self.servers if server.name not in self.slow_names)
@@ -60,7 +69,15 @@ class SwapSimulation(Simulation):
         if current := self.snapshot.publication.current:
             shards = {server.load_states[current.version].shard for server in self.servers if self.is_ready(server)}
             self.unserved_seconds += SAMPLE_INTERVAL * (len(shards) < current.graph.shard_count)
+        for server in [server for server in self.servers if server.name in self.stop_times]:
+            if not is_handover_pending(self.snapshot, server.name, self.now - self.stop_times[server.name]):
+                self.put_report(server.instance, replace(self.create_report(server), leaving=True))
+                self.remove_server(server)
         self.schedule_call(SAMPLE_INTERVAL, self.sample_shards)
+
+    def create_report(self, server):
+        report = super().create_report(server)
+        return replace(report, stopping=server.name in self.stop_times, zone=self.zones.get(server.name))
 
     def draw_proposal(self, _):
         index = self.counts["commits"]
@@ -83,15 +100,32 @@ class SwapSimulation(Simulation):
         server = self.random.choice(self.servers)
         if self.random.random() < 0.3:
             self.start_leader()
-        if self.fault == "pause":
+        if self.fault in ("stop", "shrink"):
+            assignments = self.snapshot.publication.current.assignments
+            targets = [other for other in self.servers if assignments[other.name] == assignments[server.name]]
+            if self.fault == "shrink":  # The one that remains is serving.
+                targets.remove(next(filter(self.is_ready, targets)))
+        else:
+            zone = self.zones.get(server.name)
+            targets = [other for other in self.servers if other is server or (zone and self.zones[other.name] == zone)]
+        for target in targets:
+            self.apply_fault(target)
+
+    def remove_server(self, server):
+        self.servers.remove(server)
+        server.is_alive, self.pause_starts[server.name] = False, self.now
+
+    def apply_fault(self, server):
+        if self.fault == "stop":
+            self.stop_times[server.name] = self.now
+        elif self.fault == "pause":
             self.pause_starts[server.name], server.paused_until = self.now, self.now + self.random.uniform(0, 60)
         elif self.fault == "slow":
             self.slow_names.add(server.name)
             for ends in (self.download_ends[server.instance], self.load_ends[server.instance]):
                 ends |= {key: end + (SLOW_FACTOR - 1) * max(end - self.now, 0) for key, end in ends.items()}
         else:
-            self.servers.remove(server)
-            server.is_alive, self.pause_starts[server.name] = False, self.now
+            self.remove_server(server)
             if self.fault == "restart":
                 self.schedule_call(
                     self.random.uniform(0, 30), lambda: self.servers.append(self.start_server(server.name))
@@ -116,22 +150,20 @@ class SwapSimulation(Simulation):
         ]
         loadable = records[1:] if server.name in publication.unloading_servers else records
         download_ends, load_ends = self.download_ends[server.instance], self.load_ends[server.instance]
-        unloaded_versions = load_ends.keys() - {record.version for record in loadable}
-        for version in unloaded_versions:
-            del load_ends[version]
+        unloaded_keys = load_ends.keys() - {(record.version, record.assignments[server.name]) for record in loadable}
+        for key in unloaded_keys:
+            del load_ends[key]
         server.load_states = {}
         for record in records:
-            version, shard = record.version, record.assignments[server.name]
-            if record.graph.build_id not in download_ends:
-                download_ends[record.graph.build_id] = self.draw_end_time(server, DOWNLOAD_SECONDS)
-            needs_memory = (
-                record in loadable and self.now >= download_ends[record.graph.build_id] and version not in load_ends
-            )
+            key = version, shard = record.version, record.assignments[server.name]
+            if (files := (record.graph.build_id, shard)) not in download_ends:
+                download_ends[files] = self.draw_end_time(server, DOWNLOAD_SECONDS)
+            needs_memory = record in loadable and self.now >= download_ends[files] and key not in load_ends
             if needs_memory and len(load_ends) < self.resident_count:
-                load_ends[version] = self.draw_end_time(server, LOAD_SECONDS) + UNLOAD_DELAY * bool(unloaded_versions)
-            if is_ready := self.now >= load_ends.get(version, math.inf):
-                self.ready_shards.add((version, shard))
-            needs_unload = needs_memory and version not in load_ends and record is publication.pending
+                load_ends[key] = self.draw_end_time(server, LOAD_SECONDS) + UNLOAD_DELAY * bool(unloaded_keys)
+            if is_ready := self.now >= load_ends.get(key, math.inf):
+                self.ready_shards.add(key)
+            needs_unload = needs_memory and key not in load_ends and record is publication.pending
             server.load_states[version] = ShardLoadState(
                 shard, "ready" if is_ready else "loading", needs_unload=needs_unload
             )

@@ -26,7 +26,7 @@ async def open_exchange(directory, peers, address=None, **options):
     async with FileClient(Config()) as client:
         with contextlib.closing(TransferClient(Config(), timeout=3600)) as transfers:
             exchange = FileExchange(client, transfers, FileStore(directory, 0, {}), address, **options)
-            exchange.set_peers(peers, peers)
+            exchange.set_peers(dict.fromkeys(peers), peers)
             yield exchange
 
 

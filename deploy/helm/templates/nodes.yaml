@@ -39,12 +39,16 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: {{ $labels }} } }
-      {{- else }}
+      {{- end }}
       topologySpreadConstraints:
+        {{- range compact (list $.Values.zoneLabel "kubernetes.io/hostname") }}
         - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
+          topologyKey: {{ . }}
           whenUnsatisfiable: ScheduleAnyway
           labelSelector: { matchLabels: {{ $labels }} }
+        {{- end }}
+      {{- if eq $role "server" }}
+      terminationGracePeriodSeconds: 630 # A shard's last replica first hands it over.
       {{- end }}
       containers:
         - name: coengage
@@ -53,6 +57,9 @@ spec:
           env:
             - { name: COENGAGE_NODE__NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: COENGAGE_NODE__HOST, value: "$(COENGAGE_NODE__NAME).{{ $.Release.Name }}-nodes" }
+            {{- with $.Values.zoneLabel }}
+            - { name: COENGAGE_NODE__ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['{{ . }}']" } } }
+            {{- end }}
             - { name: COENGAGE_NODE__BIND_ADDRESS, value: 0.0.0.0 }
             - { name: COENGAGE_NODE__DATA_DIRECTORY, value: /var/lib/coengage }
             - { name: COENGAGE_NODE__MACHINE_ID, value: "" }  # An image's /etc/machine-id changes with each build.

@@ -10,6 +10,7 @@ import resource
 import signal
 import sys
 import threading
+import time
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
@@ -124,13 +125,20 @@ def _exit_with_supervisor() -> None:
     os.killpg(os.getpid(), signal.SIGKILL)
 
 
+def _force_exit() -> None:
+    """The timeout of a server's shutdown counts from the end of its handover."""
+    while (delay := process_membership.handover_time + SHUTDOWN_TIMEOUT - time.monotonic()) > 0:
+        time.sleep(delay)
+    os._exit(1)
+
+
 async def _run_until_signal(node: Coroutine[Any, Any, None]) -> bool:
     """Return whether the node has stopped in order to restart."""
     task, restart_request = (
         asyncio.create_task(node),
         asyncio.create_task(process_membership.is_restart_requested.wait()),
     )
-    forced_exit = threading.Timer(SHUTDOWN_TIMEOUT, os._exit, [1])
+    forced_exit = threading.Timer(SHUTDOWN_TIMEOUT, _force_exit)
     forced_exit.daemon = True
     has_received_signal = False
 

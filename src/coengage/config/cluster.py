@@ -45,8 +45,8 @@ class NodeConfig(Section):
     """The node's name, unique in the cluster."""
     host: str = Field(default="127.0.0.1", pattern=NAME_PATTERN)
     """The host name or IPv4 address at which the other nodes reach this one."""
-    zone: str | None = Field(default=None, pattern=NAME_PATTERN)
-    """The node's failure domain, such as a rack or an availability zone. If unset, its host."""
+    zone: str | None = Field(default=None, pattern=f"^$|{NAME_PATTERN}")
+    """The node's failure domain, such as a rack or an availability zone. If unset or empty, its host."""
     bind_address: IPv4Address | None = None
     """The address to listen on, such as "0.0.0.0". If unset, that of `host`, or all if only `host` is on loopback."""
     port: int = Field(default=8500, ge=1, le=65536 - PORTS_PER_NODE)

@@ -48,6 +48,7 @@ class ProcessMembership:
     is_joining: bool = False  # No quorum has confirmed yet that the node's directories belong to its cluster.
     follows_orderly_stop: bool = False  # The node's previous process ended on request.
     stray_paths: tuple[str, ...] = ()  # Some of the node's files and directories that erasure doesn't reach.
+    handover_time: float = 0.0  # The last `time.monotonic` at which a stopping server waited for its successor.
     original_id: str = ""  # See DirectoryOwner.
     # After `coengage recover`, the process's offsets and versions may belong to writes that the cluster has given up.
     is_restart_requested: asyncio.Event = field(default_factory=asyncio.Event)

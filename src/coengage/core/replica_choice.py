@@ -17,6 +17,7 @@ class Replica:
         self.mean_latency = 0.0
         self.outstanding_count = self.skipped_count = 0
         self.sample_weight = 1.0
+        self.is_remote = False  # In another zone.
 
     def record_latency(self, seconds: float) -> None:
         if self.mean_latency:
@@ -29,8 +30,9 @@ ReplicaType = TypeVar("ReplicaType", bound=Replica)
 
 
 def choose_replica(replicas: Sequence[ReplicaType], preferred: Replica | None = None) -> ReplicaType:
-    """Return the least busy of the replicas that are not slow, or one whose latency must be measured again.
+    """Return the least busy of the replicas that are not slow, in this zone if it has one.
 
+    Now and then, return one whose latency must be measured again.
     A replica is slow in comparison with the median, so at least half of them are not.
     """
     if len(replicas) == 1:
@@ -38,10 +40,17 @@ def choose_replica(replicas: Sequence[ReplicaType], preferred: Replica | None = 
     median = sorted([replica.mean_latency for replica in replicas])[(len(replicas) - 1) // 2]
     limit = SLOW_FACTOR * median + SLOW_MARGIN_SECONDS
 
-    def get_rank(replica: Replica) -> tuple[bool, bool, int, bool, float]:
+    def get_rank(replica: Replica) -> tuple[bool, bool, bool, int, bool, float]:
         is_recent = replica.skipped_count < PROBE_INTERVAL or replica.outstanding_count > 0
         is_slow = replica.mean_latency > limit
-        return is_recent, is_slow, replica.outstanding_count, replica is not preferred, random.random()
+        return (
+            is_recent,
+            is_slow,
+            replica.is_remote,
+            replica.outstanding_count,
+            replica is not preferred,
+            random.random(),
+        )
 
     chosen = min(replicas, key=get_rank)
     if chosen.skipped_count >= PROBE_INTERVAL:  # Two fast responses end its exclusion, however slow it was.

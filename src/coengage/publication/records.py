@@ -8,6 +8,7 @@ import msgspec
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.attribute_records import AttributeRecords
 from coengage.core.manifest import GraphQuality, RetainedEvents, RowTotals, VersionMemory
+from coengage.core.placement import Location, get_location
 from coengage.publication.progress import StageProgress
 
 
@@ -37,15 +38,47 @@ class GraphSummary:
     memory: VersionMemory | None = None
 
 
+class ShardLoadState(msgspec.Struct, frozen=True):
+    """A server's progress on its shard of one version."""
+
+    shard: int
+    phase: Literal["loading", "mapped", "ready"] = "loading"
+    error: str | None = None  # The cause of the last failed attempt, until one succeeds.
+    malformed: bool = False  # The files match their checksums, but fail validation.
+    is_error_transient: bool = False  # The failed attempts span less than REJECTION_TIMEOUT.
+    needs_unload: bool = False  # The files are on the disk, and the version doesn't fit beside the current one.
+
+
+class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings"}):
+    """Written by one server process. Only the controller deletes it, which is called an eviction."""
+
+    name: str
+    address: str
+    load_states: dict[int, ShardLoadState] = {}  # By version.
+    acknowledged_version: int = 0  # The pending version for whose switch the server gave up its lease.
+    stopping: bool = False  # It still serves, but its shard needs other servers.
+    leaving: bool = False  # It gets no more requests.
+    zone: str | None = None
+
+    @property
+    def location(self) -> Location:
+        return get_location(self.address, self.zone)
+
+
 class VersionRecord(msgspec.Struct, frozen=True):
     version: int
     graph: GraphSummary
-    assignments: dict[str, int]  # Server name -> shard. Entries are added, never changed.
+    assignments: dict[str, int]  # Server name -> shard. An entry changes only by `lend_servers`.
     retraction_offset: int = 0  # The live state of this version reflects the retractions up to this log offset.
 
     def get_retraction_bound(self) -> int:
         """Return the offset after which a retraction outdates the live state."""
         return max(self.retraction_offset, self.graph.log_offset)
+
+    def get_load_state(self, report: ServerReport) -> ShardLoadState:
+        """Return a server's progress on its assigned shard. Its report may still describe an earlier assignment."""
+        shard, state = self.assignments.get(report.name, -1), report.load_states.get(self.version)
+        return state if state and state.shard == shard else ShardLoadState(shard)
 
 
 class PublicationState(msgspec.Struct, frozen=True, rename={"pending": "candidate"}):
@@ -66,27 +99,6 @@ class PublicationState(msgspec.Struct, frozen=True, rename={"pending": "candidat
     def get_records(self) -> list[VersionRecord]:
         """Return the versions whose files must be kept."""
         return [record for record in (self.current, self.previous, self.pending) if record]
-
-
-class ShardLoadState(msgspec.Struct, frozen=True):
-    """A server's progress on its shard of one version."""
-
-    shard: int
-    phase: Literal["loading", "mapped", "ready"] = "loading"
-    error: str | None = None  # The cause of the last failed attempt, until one succeeds.
-    malformed: bool = False  # The files match their checksums, but fail validation.
-    is_error_transient: bool = False  # The failed attempts span less than REJECTION_TIMEOUT.
-    needs_unload: bool = False  # The files are on the disk, and the version doesn't fit beside the current one.
-
-
-class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings"}):
-    """Written by one server process. Only the controller deletes it, which is called an eviction."""
-
-    name: str
-    address: str
-    load_states: dict[int, ShardLoadState] = {}  # By version.
-    acknowledged_version: int = 0  # The pending version for whose switch the server gave up its lease.
-    leaving: bool = False
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from coengage.publication.assignment import balance_assignments, extend_assignments
+from coengage.core.placement import Location
+from coengage.publication.assignment import balance_assignments, extend_assignments, lend_servers
 from coengage.publication.records import (
     GraphSummary,
     PublicationState,
@@ -26,7 +27,7 @@ from coengage.publication.swap import select_unloading_servers
 LEASE_SECONDS = 5.0  # Longer than an etcd election, so that one refuses no request.
 LEASE_WAIT_SECONDS = LEASE_SECONDS * 1.1  # Allows for different clock rates.
 EVICTION_TIMEOUT = 3.0  # For a server that is not a member, or doesn't react to a pending version.
-REASSIGNMENT_TIMEOUT = 5.0  # For a shard without a server.
+REASSIGNMENT_TIMEOUT = 5.0  # For a shard with too few servers.
 LOAD_ERROR_TIMEOUT = 5.0  # For a server whose attempts to load fail.
 # Once half of each shard's replicas are ready, the others get this time, or this share of the publication's time.
 SECOND_HALF_TIMEOUT, _SECOND_HALF_SHARE = 15.0, 0.2
@@ -61,6 +62,8 @@ class SwitchStateMachine:
         self.retraction_offset = 0  # The newest in the log. A version that predates it is published again.
         self._snapshot = Snapshot()
         self._servers: dict[str, ServerReport] = {}
+        self._locations: dict[str, Location] = {}  # Of `_servers`.
+        self._staying_locations: dict[str, Location] = {}  # Without the servers that are stopping.
         self._now = 0.0
         self._evicted_lease_deadline = float("-inf")
         self._timers: dict[Hashable, float] = {}
@@ -82,6 +85,7 @@ class SwitchStateMachine:
             current=self._assign_new_servers(publication.current),
             pending=self._assign_new_servers(publication.pending),
         )
+        extended = self._lend_servers(extended)
         self.is_shard_lost = self._needs_fewer_shards(extended.current) or self._detect_lost_shard(extended)
         advanced = self._advance_publication(extended, proposal)
         if evicted:
@@ -94,6 +98,10 @@ class SwitchStateMachine:
             self._evicted_lease_deadline = now + LEASE_WAIT_SECONDS
         self._snapshot, self._now = snapshot, now
         self._servers = {name: report for name, report in snapshot.get_servers().items() if not report.leaving}
+        self._locations = {name: report.location for name, report in self._servers.items()}
+        self._staying_locations = {
+            name: report.location for name, report in self._servers.items() if not report.stopping
+        }
         self._previous_timers, self._timers = self._timers, {}
 
     def _measure_duration(self, *key: Hashable) -> float:
@@ -113,8 +121,34 @@ class SwitchStateMachine:
     def _assign_new_servers(self, record: VersionRecord | None) -> VersionRecord | None:
         if record is None:
             return None
-        assignments = extend_assignments(record.assignments, self._servers, record.graph.shard_count)
+        assignments = record.assignments
+        for servers in (self._staying_locations, self._locations):
+            assignments = extend_assignments(assignments, servers, record.graph.shard_count)
         return replace(record, assignments=assignments)
+
+    def _lend_servers(self, publication: PublicationState) -> PublicationState:
+        """Give the shards whose servers are lost or stopping others, which unload their own shard of that version."""
+        current, pending, servers = publication.current, publication.pending, self._staying_locations
+        serving_names = self._list_ready_names(current) - set(publication.unloading_servers) if current else set()
+
+        def lend(record: VersionRecord, excluded_names: Collection[str]) -> VersionRecord:
+            costs = {name: name in serving_names for name in servers if name not in excluded_names}
+            ready_names = self._list_ready_names(record) - set(excluded_names)
+            lent = lend_servers(
+                record.assignments, servers, record.graph.shard_count, ready_names=ready_names, costs=costs
+            )
+            is_due = lent != record.assignments and (
+                self._measure_duration("unassigned", record.version) >= REASSIGNMENT_TIMEOUT
+            )
+            return replace(record, assignments=lent) if is_due else record
+
+        if publication.switching:
+            return publication
+        current, pending = current and lend(current, publication.unloading_servers), pending and lend(pending, ())
+        return replace(publication, current=current, pending=pending)
+
+    def _list_ready_names(self, record: VersionRecord) -> set[str]:
+        return {name for name, state in self._get_load_states(record).items() if state.phase == "ready"}
 
     def _group_load_states(
         self, record: VersionRecord, names: Collection[str] | None = None
@@ -127,10 +161,7 @@ class SwitchStateMachine:
         return groups
 
     def _get_load_states(self, record: VersionRecord) -> dict[str, ShardLoadState]:
-        return {
-            name: report.load_states.get(record.version) or ShardLoadState(record.assignments[name])
-            for name, report in self._servers.items()
-        }
+        return {name: record.get_load_state(report) for name, report in self._servers.items()}
 
     def _detect_lost_shard(self, publication: PublicationState) -> bool:
         current = publication.current
@@ -150,13 +181,6 @@ class SwitchStateMachine:
             and self._measure_duration("too few servers", record.version) >= REASSIGNMENT_TIMEOUT
         )
 
-    def _needs_reassignment(self, record: VersionRecord) -> bool:
-        return (
-            len(self._servers) >= record.graph.shard_count
-            and not all(self._group_load_states(record))
-            and self._measure_duration("unassigned", record.version) >= REASSIGNMENT_TIMEOUT
-        )
-
     def _needs_replay(self, record: VersionRecord) -> bool:
         return record.get_retraction_bound() < self.retraction_offset
 
@@ -166,16 +190,11 @@ class SwitchStateMachine:
             return _settle_proposal(publication, proposal, RETRACTED_REJECTION)
         if proposal:
             graph = proposal.graph
-        elif current and (self._needs_reassignment(current) or self._needs_replay(current)):
+        elif current and self._needs_replay(current):
             graph = current.graph
         else:
             return _drop_pending(publication)
-        if (
-            pending is None
-            or pending.graph != graph
-            or self._needs_reassignment(pending)
-            or self._needs_replay(pending)
-        ):
+        if pending is None or pending.graph != graph or self._needs_replay(pending):
             return self._propose_graph(publication, graph)
         if rejection := self._find_rejection(publication, pending):
             return _settle_proposal(publication, proposal, rejection)
@@ -194,7 +213,8 @@ class SwitchStateMachine:
         # Servers keep the files of the previous version, so a rollback prefers its assignments.
         previous = publication.previous
         template = previous if previous and previous.graph == graph else publication.current
-        assignments = balance_assignments(template.assignments if template else {}, self._servers, graph.shard_count)
+        preferred = template.assignments if template else {}
+        assignments = balance_assignments(preferred, self._staying_locations, graph.shard_count)
         pending = VersionRecord(publication.last_version + 1, graph, assignments, self.retraction_offset)
         return replace(_drop_pending(publication), pending=pending, last_version=pending.version)
 
@@ -207,15 +227,18 @@ class SwitchStateMachine:
         if current is None or not any(state.needs_unload for state in pending_states.values()):
             return publication
         is_covered = self._covers_all_shards(self._group_load_states(pending))
-        select = partial(
-            select_unloading_servers, names, self._get_load_states(current), pending_states, is_covered=is_covered
-        )
+        states = self._get_load_states(current), pending_states
+        select = partial(select_unloading_servers, names, *states, self._locations, is_covered=is_covered)
         if (added_names := select(may_stop_reads=False)) is None:
             # A server that is down or is still downloading may make the interruption unnecessary.
             is_complete = current.assignments.keys() <= self._servers.keys() and all(
                 state.needs_unload or state.phase != "loading" for state in pending_states.values()
             )
-            if is_complete or self._measure_duration("no spare replica", pending.version) >= SPARE_REPLICA_TIMEOUT:
+            is_interrupted = not self._covers_all_shards(self._group_load_states(current)) and (
+                self._measure_duration("interrupted") >= STRAGGLER_TIMEOUT
+            )
+            is_overdue = self._measure_duration("no spare replica", pending.version) >= SPARE_REPLICA_TIMEOUT
+            if is_complete or is_overdue or is_interrupted:
                 added_names = select(may_stop_reads=True)
         return replace(publication, unloading_servers=(*names, *(added_names or ())))
 

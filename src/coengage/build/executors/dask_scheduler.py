@@ -95,10 +95,11 @@ class BuildScheduler:
         nodes = await list_nodes(self.etcd)
         publication = decode_optional(await self.etcd.range(PUBLICATION_KEY), PublicationState)
         assignments = publication.current.assignments if publication and publication.current else {}
-        servers = {node.name: node.address for node in nodes if node.role == "server"}
+        servers = {node.name: node for node in nodes if node.role == "server"}
+        locations = {name: node.location for name, node in servers.items()}
         shards: list[set[str]] = [set() for _ in range(self.shard_count)]
-        for name, shard in balance_assignments(assignments, servers, self.shard_count).items():
-            shards[shard].add(servers[name])
+        for name, shard in balance_assignments(assignments, locations, self.shard_count).items():
+            shards[shard].add(servers[name].address)
         return [*shards, {node.address for node in nodes if node.role == "storage"}]
 
     async def _probe_links(self, workers: list[str], peers: list[str]) -> dict[str, list[str]]:
@@ -132,11 +133,12 @@ class BuildScheduler:
     def announce_peers(self, healthy: Collection[str]) -> None:
         """Send the sets of responsive and of healthy workers to the workers that lack the current ones."""
         workers, exchange = self.get_responsive_workers(), self.exchange
-        if (exchange.responsive_peers, exchange.healthy_peers) != (frozenset(workers), frozenset(healthy)):
-            exchange.set_peers(workers, healthy)
+        zones = {name: worker.metrics.get("zone") for name, worker in workers.items()}
+        if (exchange.responsive_peers, exchange.healthy_peers) != (zones, frozenset(healthy)):
+            exchange.set_peers(zones, healthy)
             self._peer_recipients.clear()
         for worker in set(workers.values()) - self._peer_recipients:
-            self._send_message(worker, "set_peers", responsive=list(workers), healthy=list(healthy))
+            self._send_message(worker, "set_peers", responsive=zones, healthy=list(healthy))
             self._peer_recipients.add(worker)
 
     def start_attempt(self, attempt: Attempt, stage: Stage) -> AttemptTask:

@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from weakref import WeakKeyDictionary
 
@@ -14,6 +14,7 @@ from coengage.build.executors.row_cache import RowCache
 from coengage.build.executors.transfer_queue import POLL_INTERVAL, Transfer, TransferQueue
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
+from coengage.core.placement import Location, count_colocated, get_location
 from coengage.core.row_ranges import RowRanges
 from coengage.core.rows import Buffer
 from coengage.core.tasks import get_path_lock
@@ -34,10 +35,6 @@ class UnreadableFileError(UnavailableError):
         self.holders = holders
 
 
-def _get_host(address: str) -> str:
-    return address.rpartition(":")[0]
-
-
 @dataclass
 class FileExchange:
     """One process's access to build files. Its methods run on `loop`."""
@@ -48,23 +45,25 @@ class FileExchange:
     address: str | None  # Of the file service that serves `disk`, if any.
     row_cache: RowCache = field(default_factory=RowCache)
     file_groups: WeakKeyDictionary[RowFiles, FileGroups] = field(default_factory=WeakKeyDictionary)
-    responsive_peers: frozenset[str] = frozenset()
+    responsive_peers: Mapping[str, str | None] = field(default_factory=dict)  # Their `node.zone`, by address.
     healthy_peers: frozenset[str] = frozenset()  # Responsive, and not quarantined.
     reads: TransferQueue = field(default_factory=TransferQueue)
     uploads: TransferQueue = field(default_factory=TransferQueue)
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
 
-    def set_peers(self, responsive: Collection[str], healthy: Collection[str]) -> None:
+    def set_peers(self, responsive: Mapping[str, str | None], healthy: Collection[str]) -> None:
         """Apply the controller's decision. Pending transfers leave the peers that are no longer healthy."""
-        self.responsive_peers = frozenset(responsive)
+        self.responsive_peers = responsive
         self.healthy_peers = self.reads.healthy = self.uploads.healthy = frozenset(healthy)
 
     async def add_copies(self, file: FileReference, chunks: Sequence[Buffer], copy_count: int) -> FileReference:
-        """Return `file` with `copy_count` addresses, on different hosts if possible. It has fewer if peers fail."""
+        """Return `file` with `copy_count` addresses, spread over zones and hosts. It has fewer if peers fail."""
         failed_peers: set[str] = set()
         while len(file.addresses) < copy_count and (peers := self.healthy_peers - {*failed_peers, *file.addresses}):
-            hosts = set(map(_get_host, file.addresses))
-            candidates = [peer for peer in peers if _get_host(peer) not in hosts] or list(peers)
+            holders = list(map(self._get_location, file.addresses))
+            ranks = {peer: count_colocated(self._get_location(peer), holders) for peer in peers}
+            best_rank = min(ranks.values())
+            candidates = [peer for peer in peers if ranks[peer] == best_rank]
             # Rendezvous hashing spreads the copies.
             candidates.sort(key=lambda peer: xxhash.xxh3_64_intdigest((peer + file.name).encode()))
             del candidates[_UPLOAD_CANDIDATE_COUNT:]
@@ -98,6 +97,9 @@ class FileExchange:
         peers = self.responsive_peers
         deletions = (asyncio.wait_for(self.client.delete(peer, names), _DELETE_TIMEOUT) for peer in peers)
         await asyncio.gather(*deletions, return_exceptions=True)
+
+    def _get_location(self, address: str) -> Location:
+        return get_location(address, self.responsive_peers.get(address))
 
     async def _upload_copy(self, file: FileReference, chunks: Sequence[Buffer], candidates: list[str]) -> str:
         """Return the one of `candidates` that has stored `file`."""

@@ -157,6 +157,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         tasks.create_task(registration.run_when_registered(reconciler.run))
 
         await stop_requested.wait()
+        await reconciler.hand_over_shard()
         context.is_leaving = True
         await reconciler.leave()
         await pool.drain()

@@ -171,6 +171,7 @@ async def run_node(config: Config) -> None:
                 metrics: Metrics = {
                     "free_disk_bytes": lambda _: exchange.disk.get_free_bytes(),
                     "is_disk_stalled": lambda _: disk_monitor.is_stalled,
+                    "zone": lambda _: config.node.zone,
                     "blocking_peers": lambda _: exchange.reads.list_blocking_peers(),
                     "service_rates": lambda _: transfer_service.measure_rates(),
                 }

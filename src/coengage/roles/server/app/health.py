@@ -1,6 +1,7 @@
 """The nodes' states and the cluster's problems, as pure functions of what etcd and the storage nodes report."""
 
 import time
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -254,6 +255,25 @@ def _check_nodes(state: ClusterState) -> Iterator[Problem]:
             yield Problem(f"{member.name} has restarted after {member.crash_count} crashes")
 
 
+def _check_zones(state: ClusterState) -> Iterator[Problem]:
+    """A single node on a host without `node.zone` is not reported, because that is no fault of the placement."""
+    members = state.members.live + state.members.down
+    if len({node.location.zone for node in members}) < 2:
+        return
+    current, live = state.controller.current, state.members.live
+    storage_nodes = [node for node in live if node.name in state.list_names("storage", "up")]
+    groups = {"the storage majority": (storage_nodes, state.config.cluster.majority)}
+    for shard in range(current.graph.shard_count) if current else ():
+        groups[f"shard {shard}"] = [node for node in live if current and current.assignments.get(node.name) == shard], 1
+    losses: dict[str, list[str]] = {}
+    for description, (nodes, min_count) in groups.items():
+        for zone, count in Counter(node.location.zone for node in nodes).items():
+            if len(nodes) - count < min_count <= len(nodes) and (count > 1 or any(node.zone for node in nodes)):
+                losses.setdefault(zone, []).append(description)
+    for zone, descriptions in sorted(losses.items()):
+        yield Problem(f"the loss of zone {zone} would take {', '.join(descriptions)}")
+
+
 def _check_settings(state: ClusterState) -> Iterator[Problem]:
     for name, groups in group_by_setting(state.members.live).items():
         if len(groups) > 1:
@@ -264,6 +284,6 @@ def _check_settings(state: ClusterState) -> Iterator[Problem]:
 
 def list_problems(state: ClusterState) -> list[Problem]:
     """Return the problems that stop an operation first."""
-    checks = _check_log, _check_serving, _check_builds, _check_freshness, _check_memory, _check_nodes, _check_settings
-    problems = (problem for check in checks for problem in check(state))
+    checks = _check_log, _check_serving, _check_builds, _check_freshness, _check_memory, _check_nodes
+    problems = (problem for check in (*checks, _check_zones, _check_settings) for problem in check(state))
     return sorted(problems, key=lambda problem: not problem.stopped_operations)

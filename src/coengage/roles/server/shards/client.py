@@ -32,6 +32,9 @@ class ShardClient:
             asyncio.get_running_loop().call_later(2 * READ_TIMEOUT, self._peers.pop(address).close)
         for address in addresses - self._peers.keys():
             self._peers[address] = ShardPeer(address, self._transport, self._hedge_delay)
+        remote_addresses = {address for shards in routes.values() for route in shards for address in route.remote}
+        for address, peer in self._peers.items():
+            peer.is_remote = address in remote_addresses
         self._addresses = {version: order_by_group(shards, self._own_address) for version, shards in routes.items()}
         self._replicas = {
             version: [

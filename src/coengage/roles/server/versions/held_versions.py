@@ -61,7 +61,8 @@ class _HeldVersion:
     unload_time: float | None = None
     load_start_time: float = field(default_factory=read_clock)
     half_count: int = 0  # Of the server's memory. An attempt has them from before its image until after its release.
-    is_displaced: bool = False  # It is unloaded although it is current. See `PublicationState.unloading_servers`.
+    # It is unloaded although it is used: the server is one of `unloading_servers`, or has got another shard.
+    is_displaced: bool = False
     task: asyncio.Task[None] = field(init=False)
 
 
@@ -111,12 +112,16 @@ class HeldVersions:
     def apply_snapshot(self, snapshot: Snapshot) -> None:
         self._snapshot = snapshot
         self._start_assigned_versions()
-        if current := self._get_current_version():
-            if self._name in snapshot.publication.unloading_servers:
-                current.is_displaced = True
-            elif current.is_displaced and current.load_state.phase == "ready" and not current.task.cancelling():
-                current.is_displaced, current.unload_time = False, None
+        for record in (snapshot.publication.current, snapshot.publication.pending):
+            if record and (held := self._held.get(record.version)):
+                if self._must_unload(held) or held.load_state.shard != record.assignments[self._name]:
+                    held.is_displaced = True
+                elif held.is_displaced and held.load_state.phase == "ready" and not held.task.cancelling():
+                    held.is_displaced, held.unload_time = False, None
         self._update_routes()
+
+    def _must_unload(self, held: _HeldVersion) -> bool:
+        return held is self._get_current_version() and self._name in self._snapshot.publication.unloading_servers
 
     def _start_assigned_versions(self) -> None:
         publication = self._snapshot.publication
@@ -141,14 +146,14 @@ class HeldVersions:
                     held.task.cancel()
             elif version not in used_versions:
                 del self._held[version]
-            elif self._name not in publication.unloading_servers:  # The pending version was dropped.
+            elif not self._must_unload(held):  # The pending version was dropped, or the shard has changed.
                 del self._held[version]
                 self.apply_snapshot(self._snapshot)
 
     def _update_routes(self) -> None:
         reports = self._snapshot.get_servers().values()
         for held in self._held.values():
-            held.routes = update_routes(held.routes, held.version, reports)
+            held.routes = update_routes(held.routes, held.version, reports, self._name)
         routes = {version: held.routes for version, held in self._held.items()}
         if routes != self._routes:
             self._routes = routes

@@ -12,13 +12,15 @@ from msgspec.structs import replace
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.identity import process_membership
 from coengage.core.memory_division import MemoryDivision
 from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import EtcdClient, Put
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.publication.ages import estimate_cut_times
+from coengage.publication.handover import is_handover_pending
 from coengage.publication.lease import VersionLease
-from coengage.publication.polling import IDLE_POLL_INTERVAL, SWITCH_DELAY, get_active_poll_interval
+from coengage.publication.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, get_active_poll_interval
 from coengage.publication.records import PublicationState, ServerReport, Snapshot
 from coengage.publication.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record
 from coengage.roles.server.runtime.pacing import Pacer
@@ -67,7 +69,7 @@ class VersionReconciler:
         self._prefetcher = Prefetcher(etcd, self._files, self._get_current_shard, self._loader.release_standby)
         self._instance = uuid.uuid4().hex
         self._lease = VersionLease[asyncio.Future[bool]](self._instance)
-        self._report = ServerReport(config.node.name, config.node.address)
+        self._report = ServerReport(config.node.name, config.node.address, zone=config.node.zone)
         self._snapshot = Snapshot()
         self._changed_at = read_clock()
         self._cut_times = self._files.load_cut_times()
@@ -103,6 +105,16 @@ class VersionReconciler:
 
     def describe_slow_load(self) -> str | None:
         return self._versions.describe_slow_load()
+
+    async def hand_over_shard(self) -> None:
+        """Keep serving until this server is not its shard's last replica, if another server can take the shard."""
+        self._report, start_time = replace(self._report, stopping=True), read_clock()
+        self._report_outdated.set()
+        while self._is_connected and not process_membership.is_restart_requested.is_set():
+            if not is_handover_pending(self._snapshot, self._report.name, read_clock() - start_time):
+                break
+            process_membership.handover_time = time.monotonic()
+            await asyncio.sleep(MIN_POLL_INTERVAL)
 
     async def leave(self) -> None:
         """Take this server out of its peers' routes."""
