@@ -98,7 +98,7 @@ async def test_server_reloads_its_keys_on_a_full_disk(supervisor, tmp_path, monk
     finally:
         await cancel_tasks(task)
         asyncio.get_running_loop().remove_signal_handler(signal.SIGHUP)
-    assert [call.args[0].api_keys for call in pool.set_security.call_args_list] == [{"admin": ("new",)}]
+    assert [call.args[0].security.api_keys for call in pool.set_config.call_args_list] == [{"admin": ("new",)}]
 
 
 @pytest.mark.parametrize("content", [b"", b"[]", b'{"api_keys": "\xff"}'])
@@ -195,7 +195,7 @@ def test_restart_after_the_servers_own_failed_update_needs_a_valid_source(superv
     with pytest.MonkeyPatch.context() as patch:
         fail_writes(patch)
         patch.setattr("os.environ", options["env"])
-        assert reloading._load_security(path, load_config(path)).api_keys == {"admin": ("new",)}
+        assert reloading._load_changes(path, load_config(path)).security.api_keys == {"admin": ("new",)}
     source_path.write_text("[")
     assert list_restarted_roles(supervisor) == ["worker"]
     write_source(tmp_path, "new")
@@ -218,7 +218,7 @@ def test_restart_without_a_regular_source_file_does_not_restore_a_revoked_key(su
     with pytest.MonkeyPatch.context() as patch:
         fail_writes(patch)
         patch.setattr("os.environ", subprocess.Popen.call_args_list[0].kwargs["env"])
-        reloading._load_security(path, load_config(path))
+        reloading._load_changes(path, load_config(path))
     source_path.unlink()
     create_source(source_path)
     for _ in range(2):
@@ -248,8 +248,8 @@ def test_restart_after_the_servers_successful_retry_needs_no_valid_source(superv
             fail_writes(patch)
             if is_supervisor_signaled:
                 supervisor.reload_servers()
-            reloading._load_security(path, load_config(path))
-        reloading._load_security(path, load_config(path))
+            reloading._load_changes(path, load_config(path))
+        reloading._load_changes(path, load_config(path))
     assert read_generated_keys(tmp_path) == ("new",)
     source_path.write_text("[")
     assert list_restarted_roles(supervisor) == ["server", "worker"]

@@ -1,6 +1,7 @@
-"""Generated configuration files, and their source, from which the servers of `up` reload their keys."""
+"""Generated configuration files, and their source, from which the servers of `up` reload settings."""
 
 import os
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -9,7 +10,8 @@ import tomli_w
 from coengage.config import Config, is_setting_variable, load_config
 from coengage.core.files import write_atomically
 
-RELOADED_FIELDS = {"api_keys", "tls_certificate", "tls_key"}
+RELOADED_SECURITY_FIELDS = {"api_keys", "tls_certificate", "tls_key"}
+RELOADED_FIELDS = RELOADED_SECURITY_FIELDS | {"scenarios"}
 _SOURCE_VARIABLE = "COENGAGE_CONFIG_SOURCE"
 
 
@@ -34,8 +36,17 @@ def write_config(path: Path, config: Config) -> None:
     write_atomically(path, [tomli_w.dumps(values).encode()])
 
 
+def copy_reloaded_fields(config: Config, source: Config, names: Collection[str] = RELOADED_FIELDS) -> Config:
+    """Return `config` with the values that `source` has for the reloaded fields `names`."""
+    values = {name: getattr(source.security, name) for name in RELOADED_SECURITY_FIELDS.intersection(names)}
+    config = config.model_copy(update={"security": config.security.model_copy(update=values)})
+    is_changed = "scenarios" in names and source.scenarios != config.scenarios
+    return config.model_copy(update={"scenarios": source.scenarios}) if is_changed else config
+
+
 def _dump_reloaded_fields(config: Config) -> dict[str, object]:
-    return config.security.model_dump(mode="json", include=RELOADED_FIELDS)
+    scenarios = config.model_dump(mode="json", include={"scenarios"})
+    return config.security.model_dump(mode="json", include=RELOADED_SECURITY_FIELDS) | scenarios
 
 
 def _read_unchanged_values(path: Path, config: Config) -> dict[str, object]:
@@ -59,9 +70,7 @@ def apply_file_edits(path: Path, config: Config) -> Config:
     """Return `config` with the edits of reloaded fields in `path`. Each holds until `config` changes the field."""
     if not (names := _read_unchanged_values(path, config)) or not path.exists():
         return config
-    edited = load_config(path).security
-    kept = {name: getattr(edited, name) for name in names}
-    return config.model_copy(update={"security": config.security.model_copy(update=kept)})
+    return copy_reloaded_fields(config, load_config(path), names)
 
 
 def regenerate_config(path: Path, config: Config) -> Config:

@@ -78,7 +78,7 @@ class NodeProcess:
                 process_group=0,
             )
 
-    def reload_security(self) -> None:
+    def reload_settings(self) -> None:
         """Update a server's file before the signal, which is lost if the server has exited or has just started."""
         with contextlib.suppress(InvalidInputError, OSError):  # The server logs an invalid file.
             self._update_file()

@@ -137,7 +137,7 @@ class Supervisor:
     def reload_servers(self) -> None:
         for node in self._nodes:
             if node.role == "server":
-                node.reload_security()
+                node.reload_settings()
 
     def stop(self) -> None:
         self._is_stopping.set()

@@ -92,6 +92,7 @@ def create_process_settings(config: Config, ingest_connector: socket.socket, sta
         arrivals_file.path,
         certificate,
         ingest_connector.fileno(),
+        tuple(config.scenarios),
     )
 
 
@@ -152,8 +153,13 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             memory_limit=memory.limit,
             graph_memory=memory.graph_bytes,
         )
+
+        def apply_reloaded_config(changed: Config) -> None:
+            context.config, context.scenario_names = changed, pool.get_scenario_names()
+            registration.set_config(changed)
+
         tasks.create_task(registration.run())
-        tasks.create_task(reload_on_signal(config_path, config, pool, registration))
+        tasks.create_task(reload_on_signal(config_path, config, pool, apply_reloaded_config))
         tasks.create_task(registration.run_when_registered(reconciler.run))
 
         await stop_requested.wait()

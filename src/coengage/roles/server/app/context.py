@@ -43,6 +43,9 @@ class ServerContext:
     get_degradation_cause: Callable[[], str | None] = lambda: None
     is_leaving: bool = False
 
+    def __post_init__(self) -> None:
+        self.scenario_names = tuple(self.config.scenarios)  # See ProcessSettings.
+
     def get_serving_status(self) -> ServingStatus | None:
         """Return the state of the version that this server answers from, or None if there is none."""
         snapshot = self.retriever.get_snapshot(min_version=0)

@@ -134,13 +134,13 @@ async def get_metrics(context: ServerContext) -> Content:
     return Content([body], "text/plain; version=0.0.4; charset=utf-8")
 
 
-@functools.cache
-def _encode_openapi_document(context: ServerContext) -> Content:
+@functools.lru_cache(1)
+def _encode_openapi_document(context: ServerContext, _scenario_names: tuple[str, ...]) -> Content:
     return Content([msgspec.json.encode(create_document(context.routes, context.config))])
 
 
 async def get_openapi_document(context: ServerContext) -> Content:
-    return _encode_openapi_document(context)
+    return _encode_openapi_document(context, tuple(context.config.scenarios))
 
 
 async def get_status_page(context: ServerContext) -> Content:

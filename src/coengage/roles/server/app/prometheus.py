@@ -72,7 +72,7 @@ class ServerCollector(Collector):
             yield CounterMetricFamily(f"coengage_{counter.name.lower()}", counter.value, count)
 
     def _collect_scenario_metrics(self) -> Iterator[Metric]:
-        names = ["", *self._context.config.scenarios]
+        names = ["", *self._context.scenario_names]
         rows = dict(zip(names, self._context.metrics.read_scenario_counts(), strict=False))
         for column, name, description in (
             (RESPONSE_COLUMN, "responses", "Recommendations that this server ranked."),

@@ -4,7 +4,7 @@ import asyncio
 import functools
 from collections.abc import Awaitable, Callable
 
-from coengage.config.cluster import SecurityConfig
+from coengage.config import Config
 from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.roles.server.http.tls import PublicCertificate
@@ -12,6 +12,7 @@ from coengage.roles.server.processes.control_channel import ControlChannel, Hand
 from coengage.roles.server.processes.kernel_compiler import fill_kernel_cache
 from coengage.roles.server.processes.request_process import ProcessSettings
 from coengage.roles.server.processes.supervisor import PING_TIMEOUT, ProcessSupervisor
+from coengage.roles.server.runtime.metrics import update_scenario_names
 from coengage.roles.server.versions.loaded_version import VersionLocation
 from coengage.roles.server.versions.routes import ShardRoute
 
@@ -66,18 +67,21 @@ class ProcessPool:
         self._routes = routes
         self._broadcast("set_routes", routes)
 
-    async def set_security(self, security: SecurityConfig, certificate: PublicCertificate | None) -> None:
+    async def set_config(self, config: Config, certificate: PublicCertificate | None) -> None:
         """A process that doesn't confirm the change in time is replaced, because it may accept a revoked key."""
-        config = self._settings.config.model_copy(update={"security": security})
-        self._settings = self._settings._replace(config=config, certificate=certificate)
+        scenario_names = update_scenario_names(self._settings.scenario_names, config.scenarios)
+        self._settings = self._settings._replace(config=config, certificate=certificate, scenario_names=scenario_names)
 
         async def update_process(channel: ControlChannel) -> None:
             try:
-                await asyncio.wait_for(channel.call("set_security", security, certificate), PING_TIMEOUT)
+                await asyncio.wait_for(channel.call("reload_settings", self._settings), PING_TIMEOUT)
             except (TimeoutError, RuntimeError):
                 channel.transport.abort()
 
         await asyncio.gather(*map(update_process, self._list_channels()))
+
+    def get_scenario_names(self) -> tuple[str, ...]:
+        return self._settings.scenario_names
 
     async def drain(self) -> None:
         await self._broadcast("drain")

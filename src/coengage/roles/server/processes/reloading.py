@@ -1,20 +1,20 @@
-"""Reloads the public port's API keys and certificate on SIGHUP."""
+"""Reloads the scenarios, and the public port's API keys and certificate, on SIGHUP."""
 
 import asyncio
 import contextlib
 import os
 import signal
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
 import structlog
 
 from coengage.config import Config, load_config
-from coengage.config.cluster import SecurityConfig
 from coengage.config.source import (
-    RELOADED_FIELDS,
     ConfigSource,
     apply_file_edits,
+    copy_reloaded_fields,
     has_source_changed,
     read_config_source,
     regenerate_config,
@@ -22,7 +22,7 @@ from coengage.config.source import (
 from coengage.config.usage import list_changed_settings
 from coengage.core.errors import InvalidInputError
 from coengage.core.process_locks import acquire_directory_lock
-from coengage.etcd.membership import Registration
+from coengage.retrieval.options import parse_scenarios
 from coengage.roles.server.http.tls import read_public_certificate
 from coengage.roles.server.processes.process_pool import ProcessPool
 
@@ -33,27 +33,28 @@ _GENERATED_PREFIXES = ("node.", "cluster.", "security.", "serving.shards", "serv
 _logger = structlog.get_logger(__name__)
 
 
-def _merge_security(loaded: SecurityConfig, initial: SecurityConfig) -> SecurityConfig:
-    if any(loaded.api_keys.values()) != any(initial.api_keys.values()):
+def _merge_changes(loaded: Config, initial: Config) -> Config:
+    if any(loaded.security.api_keys.values()) != any(initial.security.api_keys.values()):
         raise InvalidInputError("turning security.api_keys on or off needs a restart")
-    if (loaded.tls_certificate is None) != (initial.tls_certificate is None):
+    if (loaded.security.tls_certificate is None) != (initial.security.tls_certificate is None):
         raise InvalidInputError("turning security.tls_certificate on or off needs a restart")
-    return initial.model_copy(update={name: getattr(loaded, name) for name in RELOADED_FIELDS})
+    parse_scenarios(loaded.scenarios)
+    return copy_reloaded_fields(initial, loaded)
 
 
 def read_source_changes(config: Config, source: ConfigSource) -> Config:
     """Return `config` with the reloaded fields from the file of `up --config`. Raise an error if they are invalid."""
-    security = _merge_security(load_config(Path(source.path), source.variables).security, config.security)
-    read_public_certificate(security)
-    return config.model_copy(update={"security": security})
+    changed = _merge_changes(load_config(Path(source.path), source.variables), config)
+    read_public_certificate(changed.security)
+    return changed
 
 
 def update_generated_file(config_path: Path, config: Config, *, blocking: bool = True) -> None:
-    """Copy `config.security` to the server's file, which a restart reads. A missing file gets all of `config`."""
+    """Copy the reloaded fields to the server's file, which a restart reads. A missing file gets all of `config`."""
     # Both `up` and this server write the file and its source record.
     with acquire_directory_lock(config_path.parent, f".{config_path.stem}.lock", blocking=blocking):
         base = load_config(config_path) if config_path.exists() else config
-        regenerate_config(config_path, base.model_copy(update={"security": config.security}))
+        regenerate_config(config_path, copy_reloaded_fields(base, config))
 
 
 def set_write_failure(descriptor: int, *, has_failed: bool) -> None:
@@ -64,7 +65,7 @@ def set_write_failure(descriptor: int, *, has_failed: bool) -> None:
             os.eventfd_read(descriptor)
 
 
-def _load_security(config_path: Path, config: Config) -> SecurityConfig:
+def _load_changes(config_path: Path, config: Config) -> Config:
     if source := read_config_source():
         changed, has_failed = read_source_changes(config, source), False
         try:
@@ -74,8 +75,8 @@ def _load_security(config_path: Path, config: Config) -> SecurityConfig:
             has_failed = True
         if descriptor := os.environ.get(WRITE_FAILURE_VARIABLE):
             set_write_failure(int(descriptor), has_failed=has_failed)
-        return _merge_security(apply_file_edits(config_path, changed).security, config.security)
-    return _merge_security(load_config(config_path, os.environ).security, config.security)
+        return _merge_changes(apply_file_edits(config_path, changed), config)
+    return _merge_changes(load_config(config_path, os.environ), config)
 
 
 def list_unapplied_settings(config_path: Path, config: Config) -> list[str]:
@@ -83,18 +84,18 @@ def list_unapplied_settings(config_path: Path, config: Config) -> list[str]:
     running_values = list_changed_settings(config)
 
     def list_differences(edited: Config) -> set[str]:
-        values = list_changed_settings(edited)
+        values = list_changed_settings(copy_reloaded_fields(edited, config))
         return {name for name in values | running_values if values.get(name) != running_values.get(name)}
 
     names = list_differences(load_config(config_path, os.environ))
     if source := read_config_source():
         source_config = load_config(Path(source.path), source.variables)
         names |= {name for name in list_differences(source_config) if not name.startswith(_GENERATED_PREFIXES)}
-    return sorted(names - {f"security.{name}" for name in RELOADED_FIELDS})
+    return sorted(names)
 
 
 async def reload_on_signal(
-    config_path: Path, config: Config, pool: ProcessPool, registration: Registration
+    config_path: Path, config: Config, pool: ProcessPool, on_reloaded: Callable[[Config], None]
 ) -> NoReturn:
     """The command has blocked SIGHUP since its start, so an earlier one is pending."""
     reload_requested = asyncio.Event()
@@ -105,13 +106,13 @@ async def reload_on_signal(
             await reload_requested.wait()
             reload_requested.clear()
             try:
-                security = await asyncio.to_thread(_load_security, config_path, config)
-                await pool.set_security(security, read_public_certificate(security))
-                registration.set_config(config.model_copy(update={"security": security}))
+                changed = await asyncio.to_thread(_load_changes, config_path, config)
+                await pool.set_config(changed, read_public_certificate(changed.security))
+                on_reloaded(changed)
             except (InvalidInputError, OSError) as error:
-                _logger.error("cannot reload the API keys and certificate", cause=str(error))
+                _logger.error("cannot reload the API keys, certificate and scenarios", cause=str(error))
             else:
-                _logger.info("reloaded the API keys and certificate")
+                _logger.info("reloaded the API keys, certificate and scenarios")
             with contextlib.suppress(InvalidInputError, OSError):  # An invalid file is logged above.
                 if names := await asyncio.to_thread(list_unapplied_settings, config_path, config):
                     _logger.error("these changed settings apply only after a restart", settings=", ".join(names))

@@ -12,11 +12,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from coengage.config import Config
-from coengage.config.cluster import SecurityConfig
 from coengage.core.errors import UnavailableError
 from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.core.logging import configure_logging
 from coengage.core.tasks import start_task
+from coengage.retrieval.options import parse_scenarios
 from coengage.retrieval.warmup import compile_event_loop_kernels
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.batching.batcher import Batcher
@@ -63,6 +63,7 @@ class ProcessSettings(NamedTuple):
     arrival_sums_path: Path
     certificate: PublicCertificate | None
     ingest_connector: int  # A descriptor. See ingest/channel.py.
+    scenario_names: tuple[str, ...]  # By row of the scenario counts. It can include removed scenarios.
 
 
 def lower_background_priority() -> None:
@@ -78,7 +79,7 @@ class RequestProcess:
         methods = (
             self.configure,
             self.set_identity,
-            self.set_security,
+            self.reload_settings,
             self.set_routes,
             self.load_version,
             self.warm_version,
@@ -109,7 +110,7 @@ class RequestProcess:
         ingest = IngestClient(settings.ingest_connector)
         self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, ingest, metrics)
         self._peer_router = PeerRouter(retriever, reads)
-        self._tls_context = settings.certificate.create_context() if settings.certificate else None
+        await self.reload_settings(settings)
         self._peer_transport, self._handshakes = PeerTransport(config), HandshakeThread()
         self._client_acceptor = Acceptor(settings.http_listener, process_index, self._serve_client)
         self._peer_acceptor = Acceptor(settings.shard_listener, process_index, self._serve_peer)
@@ -118,10 +119,14 @@ class RequestProcess:
     async def set_identity(self, identity: ClusterIdentity) -> None:
         process_membership.identity = identity
 
-    async def set_security(self, security: SecurityConfig, certificate: PublicCertificate | None) -> None:
-        self._router.access = AccessPolicy(security.api_keys)
-        self._clients.forget_templates()  # They contain the keys that were valid until now.
-        self._tls_context = certificate.create_context() if certificate else None
+    async def reload_settings(self, settings: ProcessSettings) -> None:
+        self._router.access = AccessPolicy(settings.config.security.api_keys)
+        self._router.retriever.scenarios = parse_scenarios(settings.config.scenarios)
+        self._clients.forget_templates()  # They contain the keys and scenarios that were valid until now.
+        self._tls_context = settings.certificate.create_context() if settings.certificate else None
+        self._scenario_names = settings.scenario_names
+        for loaded in self._versions.values():
+            loaded.engine.set_scenario_counts(self._clients.metrics.scenario_counts, self._scenario_names)
 
     async def set_routes(self, routes: dict[int, list[ShardRoute]]) -> None:
         self._shards.set_routes(routes)
@@ -132,7 +137,7 @@ class RequestProcess:
             loaded = await open_version(files, self._config.serving)
             await asyncio.to_thread(compile_direct_kernel)
             await asyncio.to_thread(lambda: loaded.engine)  # It allocates huge pages.
-            loaded.engine.set_scenario_counts(self._clients.metrics.scenario_counts, self._config.scenarios)
+            loaded.engine.set_scenario_counts(self._clients.metrics.scenario_counts, self._scenario_names)
             self._versions[files.version] = loaded
 
     async def warm_version(self, version: int) -> None:

@@ -5,6 +5,7 @@ import collections
 import os
 import struct
 import time
+from collections.abc import Collection
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
@@ -70,6 +71,12 @@ def add_latencies(row: Array[int], records: Bytes, record_size: int, offset: int
             column += latency > bound
         row[column] += 1
         row[_LATENCY_SUM_COLUMN] += int(1e6 * latency)
+
+
+def update_scenario_names(old_names: tuple[str, ...], names: Collection[str]) -> tuple[str, ...]:
+    """Return the names of the rows of the scenario counts. A scenario keeps its row, and a new one takes a free one."""
+    added_names = iter([name for name in names if name not in old_names])
+    return (*[name if name in names else next(added_names, name) for name in old_names], *added_names)
 
 
 class SharedMetrics:
