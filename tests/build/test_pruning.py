@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from coengage import Recommender
+from coengage import InvalidInputError, Recommender
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
@@ -94,6 +94,18 @@ def test_every_shard_fits_the_version_memory_despite_a_larger_setting(events, wh
     version = Version(events, tmp_path, 1 << 30, version_memory=version_memory)
     assert version_memory - 0.02 * version.list_size - 2048 < version.size <= version_memory
     assert 0 < version.manifest.replicated_list_share < list_share
+
+
+def test_version_that_needs_a_swap_anyway_keeps_lists(events, whole, tmp_path):
+    version_memory = int(0.9 * (whole.size - whole.list_size))
+    version = Version(events, tmp_path, version_memory=version_memory)
+    assert version.manifest.replicated_list_share == 1 and version.size <= 2 * version_memory
+
+
+@pytest.mark.parametrize(("replicated_memory", "message"), [(0, "greater than 0"), (1000, "no room for item lists")])
+def test_setting_that_leaves_no_lists_is_refused(events, replicated_memory, message):
+    with pytest.raises(InvalidInputError, match=rf"serving\.replicated_memory.*{message}"):
+        Recommender.fit(events[:2000], create_config(replicated_memory))
 
 
 def test_responses_from_pruned_lists_match_the_reference(events, pruned):

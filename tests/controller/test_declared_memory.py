@@ -15,14 +15,16 @@ from coengage import Client
 from coengage.cli.node_files import share_host
 from coengage.config import Config, parse_config
 from coengage.core.errors import InvalidInputError
-from coengage.core.manifest import VersionMemory
+from coengage.core.manifest import Manifest, VersionMemory
 from coengage.core.memory_division import MIN_GRAPH_BYTES, divide_memory
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import KNOWN_NODES_PREFIX, Members, NodeInfo
-from coengage.publication.records import BuildStatus, ControllerStatus, VersionRecord
+from coengage.publication.records import BuildInputs, BuildStatus, ControllerStatus, VersionRecord
 from coengage.roles.controller.server_memory import (
+    add_restarting_servers,
     choose_memory_budget,
     choose_repeat_budget,
+    choose_repeat_inputs,
     choose_swap_shard_count,
     compute_version_memory,
 )
@@ -79,12 +81,31 @@ def test_smallest_server_counts_even_while_it_is_down():
     assert [compute_version_memory(members, count) for count in (1, 2)] == [6 * GIB, 3 * GIB]
 
 
-def test_swaps_start_with_four_replicas_and_end_only_with_another_shard_count():
+def test_swaps_start_with_four_replicas_and_end_with_another_shard_count_or_below_three():
     servers = [create_server(str(index), GIB) for index in range(8)]
     assert choose_swap_shard_count(Members(servers[:7], []), 2, 0) == 0
     assert choose_swap_shard_count(Members(servers[:7], servers[7:]), 2, 0) == 2
-    assert choose_swap_shard_count(Members(servers[:2], []), 2, 2) == 2
+    assert choose_swap_shard_count(Members(servers[:2], servers[2:6]), 2, 2) == 2
+    assert choose_swap_shard_count(Members(servers[:5], [], servers[5:]), 2, 2) == 0
     assert choose_swap_shard_count(Members(servers, []), 4, 2) == 0
+
+
+def test_restarts_change_neither_the_swaps_nor_the_version_memory():
+    servers = [create_server(str(index), (index + 1) * GIB) for index in range(9)]
+    current = VersionRecord(1, create_graph("build", 2), {server.name: 0 for server in servers[1:]})
+    members = add_restarting_servers(Members([], [], servers), current)  # After a full stop. The first has long left.
+    assert (choose_swap_shard_count(members, 2, 2), compute_version_memory(members, 1)) == (2, 2 * GIB)
+
+
+@pytest.mark.parametrize(
+    ("limit", "version_memory", "expected"),
+    [(1000, 980, None), (1000, None, None), (2000, 1100, None), (1000, 800, (800, 5000)), (None, 400, (400, 562))],
+)
+def test_build_is_repeated_for_a_smaller_server_that_has_joined_meanwhile(limit, version_memory, expected):
+    fields = {"memory": VersionMemory(100, 500, 400, limit), "event_count": 1000, "replicated_list_share": 0.5}
+    inputs = BuildInputs(*["build"] * 2, *[0] * 12, Mock(level_counts=[0]), 5000, 1.0, limit)
+    repeat_inputs = choose_repeat_inputs(Manifest.model_construct(**fields), inputs, version_memory)
+    assert (repeat_inputs and (repeat_inputs.version_memory, repeat_inputs.event_budget)) == expected
 
 
 def test_event_budget_follows_a_graph_that_is_near_the_limit():
@@ -127,6 +148,7 @@ def test_build_is_repeated_if_its_lists_get_almost_no_memory(
         (50, {"retained_share": 0.6, "replicated_list_share": 0.2}, None),
         (50, {"retained_share": 0.4}, "retains only 40.0% of the events: add shards, or memory to b"),
         (50, {"replicated_list_share": 0.1}, "only 10.0% of the item lists"),
+        (50, {"replicated_list_share": 0.0}, "raise serving.replicated_memory"),
         (200, {}, "the last day's events alone exceed"),
     ],
 )

@@ -9,6 +9,7 @@ from coengage.etcd.client import Put
 from coengage.live.version_size import estimate_table_bytes
 from coengage.log.metadata.catalog import NEWEST_RETRACTION_KEY
 from coengage.publication import switch
+from coengage.publication.handover import REPORT_TIMEOUT
 from coengage.publication.progress import BuildError
 from tests.controller.test_publication import cluster, has_image, wait_for, wait_for_version  # noqa: F401
 
@@ -63,6 +64,20 @@ async def test_half_of_the_replicas_serve_while_the_others_swap(cluster, start_s
     for server in servers:
         server.host.replay_allowed.set()
     await wait_for_version(servers, 2)
+
+
+async def test_serving_one_of_two_replicas_stops_only_after_the_other_has_swapped(cluster, start_servers):
+    servers = await start_servers("ab")
+    for server in servers:
+        server.host.replay_allowed.clear()
+    publication = asyncio.create_task(cluster.publish_graph("second", shard_count=1))
+    await wait_for(lambda: any(2 in server.host.shards for server in servers), "the first half's load")
+    serving, swapping = sorted(servers, key=lambda server: 2 in server.host.shards)
+    handover = asyncio.create_task(serving.reconciler.hand_over_shard())
+    assert not (await asyncio.wait([handover], timeout=1.2 * REPORT_TIMEOUT))[0]
+    swapping.host.replay_allowed.set()
+    await handover
+    assert await swapping.reconciler.confirm() and swapping.shared.read().version == await publication
 
 
 @pytest.mark.parametrize("names", ["a", "ab"])

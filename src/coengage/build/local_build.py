@@ -9,6 +9,7 @@ from coengage.build.executors.local_executor import LocalExecutor, LocalStore
 from coengage.build.memory_source import MemoryEventSource
 from coengage.build.pipeline import build_graph
 from coengage.config import Config
+from coengage.core.errors import InvalidInputError
 from coengage.core.fit_progress import StageCallback
 from coengage.core.manifest import Manifest
 from coengage.core.resources import read_core_count
@@ -34,7 +35,7 @@ def build_locally(
     cut_time_ms = time.time_ns() // 1_000_000 if cut_time_ms is None else cut_time_ms
     executor = LocalExecutor(LocalStore(directory, _BUILD_ID), thread_count or read_core_count(), on_progress)
     source = MemoryEventSource(events, cut_time_ms)
-    return build_graph(
+    manifest = build_graph(
         executor,
         source,
         config,
@@ -44,3 +45,9 @@ def build_locally(
         shard_count=shard_count,
         previous=previous,
     )
+    if manifest.replicated_list_share == 0:
+        raise InvalidInputError(
+            f"serving.replicated_memory={manifest.replicated_memory} leaves no room for item lists beside the item IDs "
+            "and other replicated files: raise or unset it"
+        )
+    return manifest

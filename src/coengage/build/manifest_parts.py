@@ -7,15 +7,20 @@ from dataclasses import replace
 from coengage.build.stages.lists import ShardFile
 from coengage.core.files import FileReference
 from coengage.core.manifest import GraphQuality, Manifest, ModelFiles
+from coengage.core.memory_division import TOLERANCE
 from coengage.index.shard_files import compute_image_offsets
 
 
 class ManifestParts:
     def __init__(
-        self, header: Manifest, version_memory: int | None, on_partial_manifest: Callable[[Manifest], object]
+        self,
+        header: Manifest,
+        version_memory: int | None,
+        table_bytes: int,
+        on_partial_manifest: Callable[[Manifest], object],
     ) -> None:
         """`header` is the manifest without files."""
-        self.shard_count, self.version_memory = header.shard_count, version_memory
+        self.shard_count, self.version_memory, self._table_bytes = header.shard_count, version_memory, table_bytes
         self.export_files: list[FileReference] = []
         self.models: ModelFiles | None = None
         self.header, self._on_partial_manifest = header, on_partial_manifest
@@ -35,7 +40,10 @@ class ManifestParts:
         )
         budgets = [] if manifest.replicated_memory is None else [manifest.replicated_memory]
         if self.version_memory is not None:
-            budgets.append(max(self.version_memory - max(shard_sizes), 0))
+            # A version that exceeds its half of the memory even without lists takes the other half too.
+            other_bytes = self._table_bytes + max(shard_sizes)
+            half_count = 2 if other_bytes + common_size > TOLERANCE * self.version_memory else 1
+            budgets.append(max(half_count * self.version_memory - other_bytes, 0))
         self.header = self.header.model_copy(update={"replicated_memory": min(budgets, default=None)})
         return min(budgets, default=math.inf) - common_size
 

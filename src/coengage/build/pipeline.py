@@ -313,8 +313,7 @@ def build_graph(
         export_files=[],
     )
     table_bytes = estimate_table_bytes(header.user_count, header.item_count, shard_count)
-    file_memory = None if version_memory is None else max(version_memory - table_bytes, 0)
-    parts = ManifestParts(header, file_memory, on_partial_manifest)
+    parts = ManifestParts(header, version_memory, table_bytes, on_partial_manifest)
     if attributes.files:
         parts.add_serving_files("attributes", common=attributes.files)
     with threadpool_limits(1), ThreadPoolExecutor(1) as pool:  # A stage that ends must not lift the BLAS limit.

@@ -31,7 +31,7 @@ class ServingConfig(Section):
     """Limit on a version's ring of live events, 64MiB to 64GiB. Unset, it follows `memory`."""
     resident_versions: int | None = Field(default=None, ge=1, le=2)
     """How many versions a server's graph memory must hold. Unset, it becomes 1 once every shard has 4 replicas."""
-    replicated_memory: ByteSize | None = None
+    replicated_memory: ByteSize | None = Field(default=None, gt=0)
     """The most bytes of one version that every server holds, such as "4GiB". Item lists are pruned to fit."""
     standby_duration: Duration = 900.0
     """How long the previous version stays in memory, so that a rollback replays only the events since the switch."""

@@ -16,7 +16,7 @@ _LIVE_SHARE, _MAX_LIVE_SHARE = 1 / 8, 1 / 2
 _RING_SHARE = 1 / 2  # Of a version's live memory. Item IDs and the changes of attributes get a quarter each.
 _MAX_REGISTERED_SHARE = 3 / 4
 BUILD_FILL = 3 / 4  # Of the ring, or of the room for new item IDs: a server then requests a build.
-_TOLERANCE = 1.05  # The processes' size differs a little at each start. A version's excess takes live memory.
+TOLERANCE = 1.05  # The processes' size differs a little at each start. A version's excess takes live memory.
 
 
 class LiveSizes(NamedTuple):
@@ -51,12 +51,12 @@ class MemoryDivision(NamedTuple):
 
     def count_halves(self, version_bytes: int) -> int:
         """Return the halves that a version takes. Raise UnavailableError if it exceeds both."""
-        if version_bytes > _TOLERANCE * self.graph_bytes:
+        if version_bytes > TOLERANCE * self.graph_bytes:
             raise UnavailableError(
                 f"the version needs {version_bytes >> 20} MiB, and the memory limit of {self.limit >> 20} MiB leaves "
                 f"{self.graph_bytes >> 20} for graphs: add memory, or build a graph that fits"
             )
-        return 1 if 2 * version_bytes <= _TOLERANCE * self.graph_bytes else 2
+        return 1 if 2 * version_bytes <= TOLERANCE * self.graph_bytes else 2
 
     def get_version_limit(self, version_bytes: int) -> int:
         """Return the bytes of the halves that a version takes."""

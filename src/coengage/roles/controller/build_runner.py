@@ -73,8 +73,9 @@ from coengage.roles.controller.leadership import Leadership
 from coengage.roles.controller.published_window import read_published_rule
 from coengage.roles.controller.quality_gate import QualityGate, exclude_retracted, exclude_rolled_back
 from coengage.roles.controller.server_memory import (
+    add_restarting_servers,
     choose_memory_budget,
-    choose_repeat_budget,
+    choose_repeat_inputs,
     choose_swap_shard_count,
     compute_version_memory,
     mark_memory_budget,
@@ -484,6 +485,7 @@ class BuildRunner:
 
     def _choose_version_memory(self, members: Members) -> int | None:
         serving = self._config.serving
+        members = add_restarting_servers(members, self._switch_driver.publication.current)
         swap_shard_count = choose_swap_shard_count(members, serving.shards, self.status.swap_shard_count)
         self.status = replace(self.status, swap_shard_count=swap_shard_count)
         return compute_version_memory(members, serving.resident_versions or (1 if swap_shard_count else 2))
@@ -496,16 +498,17 @@ class BuildRunner:
         cut_clock_time: float,
         cached_attempts: CachedAttempts,
     ) -> Manifest:
-        """Repeat the stages with fewer events while the version leaves too little memory for its item lists."""
+        """Repeat the stages while the version exceeds the servers' memory, or leaves too little for its item lists."""
         while True:
             manifest = await self._build_within_deadline(inputs, budget, start_time, cut_clock_time, cached_attempts)
-            if (event_budget := choose_repeat_budget(manifest, inputs)) is None:
+            version_memory = inputs.version_memory
+            with contextlib.suppress(UnavailableError):  # The publication waits for etcd, and the build is kept.
+                version_memory = self._choose_version_memory(await read_members(self._etcd))
+            if (repeat_inputs := choose_repeat_inputs(manifest, inputs, version_memory)) is None:
                 return mark_memory_budget(manifest) if inputs.is_memory_budget else manifest
-            logger.warning(
-                "build restarted to fit the servers' memory", build_id=inputs.build_id, event_budget=event_budget
-            )
-            inputs, cached_attempts = replace(inputs, event_budget=event_budget, is_memory_budget=True), {}
-            inputs = await self._prepare_attempt(inputs, f"{inputs.build_id}-{event_budget}", budget.scale)
+            attempt_id = f"{inputs.build_id}-{repeat_inputs.event_budget}-{repeat_inputs.version_memory}"
+            logger.warning("build restarted to fit the servers' memory", attempt_id=attempt_id)
+            inputs, cached_attempts = await self._prepare_attempt(repeat_inputs, attempt_id, budget.scale), {}
             budget.repeat_stages(read_clock() - start_time)
 
     async def _prepare_attempt(self, inputs: BuildInputs, attempt_id: str, budget_scale: float) -> BuildInputs:

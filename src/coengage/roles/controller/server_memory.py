@@ -3,17 +3,26 @@
 See journal/decisions/memory/declared-memory.md.
 """
 
+import math
 from dataclasses import replace
 
 from coengage.core.manifest import Manifest, VersionMemory
+from coengage.core.memory_division import TOLERANCE
 from coengage.etcd.membership import Members, NodeInfo
-from coengage.publication.records import BuildInputs, GraphSummary
+from coengage.publication.records import BuildInputs, GraphSummary, VersionRecord
 
 MIN_REPLICAS_FOR_SWAP = 4  # Two then serve while the others swap.
+_MIN_REPLICAS_TO_KEEP_SWAPS = 3  # So that the removal of a few servers doesn't halve the versions.
 UNPRUNABLE_SHARE = 0.75  # Of the files' memory. The rest is for item lists, and for the growth until the next build.
 _MAX_UNPRUNABLE_SHARE = 0.9  # Beyond it, a build is repeated.
 _MIN_OBSERVED_SHARE = 0.5  # Of the unprunable files' memory. Smaller graphs don't predict the size of larger ones.
 _MIN_BUDGET_RATIO = 0.25  # For a graph whose tables alone exceed the memory.
+
+
+def add_restarting_servers(members: Members, current: VersionRecord | None) -> Members:
+    """Count the servers as down that have left while `current` was served. A restart looks the same until it ends."""
+    restarting = [node for node in members.departed if current and node.name in current.assignments]
+    return members._replace(down=members.down + restarting)
 
 
 def _list_servers(members: Members) -> list[NodeInfo]:
@@ -22,9 +31,9 @@ def _list_servers(members: Members) -> list[NodeInfo]:
 
 
 def choose_swap_shard_count(members: Members, shard_count: int, previous_count: int) -> int:
-    """Return `BuildStatus.swap_shard_count`. Only another shard count ends the swaps."""
-    has_replicas = len(_list_servers(members)) >= MIN_REPLICAS_FOR_SWAP * shard_count
-    return shard_count if has_replicas or previous_count == shard_count else 0
+    """Return `BuildStatus.swap_shard_count`. Another shard count ends the swaps, or the removal of servers."""
+    min_replica_count = _MIN_REPLICAS_TO_KEEP_SWAPS if previous_count == shard_count else MIN_REPLICAS_FOR_SWAP
+    return shard_count if len(_list_servers(members)) >= min_replica_count * shard_count else 0
 
 
 def compute_version_memory(members: Members, resident_version_count: int) -> int | None:
@@ -58,6 +67,17 @@ def choose_repeat_budget(manifest: Manifest, inputs: BuildInputs) -> int | None:
     budget = _scale_event_count(event_count, memory, memory.limit)
     # If the first repeat was not enough, nodes leave much more slowly than events. Later builds raise the budget again.
     return budget if inputs.attempt_id == inputs.build_id else min(budget, (event_count + 1) // 2)
+
+
+def choose_repeat_inputs(manifest: Manifest, inputs: BuildInputs, version_memory: int | None) -> BuildInputs | None:
+    """Return the inputs with which the build of `manifest` must be repeated, if any. `version_memory` is current."""
+    memory, repeat_inputs = manifest.memory, None
+    if memory and version_memory and TOLERANCE * version_memory < min(memory.total_bytes, memory.limit or math.inf):
+        manifest = manifest.model_copy(update={"memory": replace(memory, limit=version_memory)})
+        inputs = repeat_inputs = replace(inputs, version_memory=version_memory)  # A smaller server has joined.
+    if event_budget := choose_repeat_budget(manifest, inputs):
+        return replace(inputs, event_budget=event_budget, is_memory_budget=True)
+    return repeat_inputs
 
 
 def mark_memory_budget(manifest: Manifest) -> Manifest:
