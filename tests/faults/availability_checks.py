@@ -22,6 +22,7 @@ _SINGLE_NODE_FAULTS = (
     "erase_disk",
     "restore_old_disk",
     "corrupt_disk",
+    "stop_shard",  # Its other nodes leave only after the handover.
 )
 _OUTAGE_FAULTS = ("kill_node", "pause_node", "partition_node")
 _MAX_FAILOVER_SECONDS = 10  # The library's timeout for reads. It also bounds a gap in ingest.

@@ -21,8 +21,10 @@ from tests.faults.checker import READ_KINDS, count_overlaps, get_statuses
 from tests.faults.cluster_faults import (
     SERVER_GROUP_FAULTS,
     STORAGE_GROUP_FAULTS,
+    kill_shard,
     start_server_alone,
     start_server_without_controllers,
+    stop_shard,
 )
 from tests.faults.dataset import CONFIGS
 from tests.faults.deployment import Deployment
@@ -111,6 +113,8 @@ def generate_steps(deployment, generator):
             fault, node = faults[0]
             if fault is start_server_alone:  # Another entry in `groups` would change the steps of every seed.
                 yield step._replace(faults=[(start_server_without_controllers, node)])
+            if fault is kill_shard and deployment.config.serving.shards > 1:
+                yield step._replace(faults=[(stop_shard, node)])
             if fault is pause_node:
                 yield step._replace(faults=[(slow_node, node)])
 

@@ -175,4 +175,15 @@ async def kill_shard(node, generator):
         yield {"version": version, "lost_slots": slots[node], "remaining_endpoints": remaining_endpoints}
 
 
+@contextlib.asynccontextmanager
+async def stop_shard(node, _generator):
+    """Send SIGTERM to all replicas of a shard at once. They must hand it over."""
+    _, slots = await _read_slots(node.deployment)
+    replicas = [peer for peer in slots if slots[peer] == slots[node]]
+    await asyncio.gather(*(replica.terminate_process() for replica in replicas))
+    yield
+    for replica in replicas:
+        replica.start_process()
+
+
 SERVER_GROUP_FAULTS = (start_server_alone, kill_shard)

@@ -18,6 +18,7 @@ from tests.faults.cluster_faults import (
     restart_from_old_majority,
     start_server_without_controllers,
     stop_builds_after_switch,
+    stop_shard,
     wait_for_windowed_cuts,
 )
 from tests.faults.history import read_history
@@ -203,6 +204,14 @@ MUTATIONS = {
         "if version := self._lease.get_serving_version(load_states):",
         "if (version := self._lease.get_serving_version(load_states)) and len(self._snapshot.reports) > 2:",
         fault=kill_shard,
+        node_groups=(("server-0",),),
+    ),
+    "no_handover": Mutation(
+        "failover",
+        "roles/server/node.py",
+        "await reconciler.hand_over_shard()",
+        "pass",
+        fault=stop_shard,
         node_groups=(("server-0",),),
     ),
     "no_version_without_etcd": Mutation(
