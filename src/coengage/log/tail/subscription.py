@@ -47,6 +47,12 @@ class LogChunk(NamedTuple):
     is_obsolete: bool = False  # With `read_at`: records that the subscription needed have left the log, or are damaged.
 
 
+class _PreparedRows(NamedTuple):
+    rows: pa.Table
+    events: pa.Table  # The `rows` that `tombstones` leave, as a chunk has them.
+    tombstones: Tombstones | None
+
+
 _Apply: TypeAlias = Callable[[LogChunk], Awaitable[None]]
 _PassDirectives: TypeAlias = Callable[[], Awaitable[None]]  # Applies the hides and deletions of newer polls.
 
@@ -186,26 +192,28 @@ class Subscription:
         segments = self._window.select_segments(unapplied.select_segments(catalog.event_segments))
         correct_times = None if self.caught_up.is_set() else self._history.create_correction()
 
-        def prepare_events(rows: pa.Table) -> tuple[pa.Table, Tombstones | None]:
-            """Return the events, and the tombstones that were applied to them."""
-            events = remove_retracted(_order_live_rows(rows, unapplied, self._window), self._retractions)
-            if tombstones := self._tombstones.snapshot:
-                events = tombstones.remove_deleted(events)
-            return events, tombstones
+        def finish_rows(rows: pa.Table) -> _PreparedRows:
+            tombstones = self._tombstones.snapshot
+            events = tombstones.remove_deleted(rows) if tombstones else rows
+            events = select_event_columns(events, LOGGED_EVENT_SCHEMA.names)
+            return _PreparedRows(rows, correct_times(events) if correct_times else events, tombstones)
+
+        def prepare_rows(rows: pa.Table) -> list[_PreparedRows]:
+            rows = remove_retracted(_order_live_rows(rows, unapplied, self._window), self._retractions)
+            return list(map(finish_rows, _split_table(rows)))
 
         live_segments = [segment for segment in segments if segment.holds_live_events]
         groups = self._event_reader.map_groups(
-            live_segments, prepare_events, is_bulk=not self._has_priority, read_ahead=self._read_ahead
+            live_segments, prepare_rows, is_bulk=not self._has_priority, read_ahead=self._read_ahead
         )
         async with contextlib.aclosing(groups):
-            async for group, (events, tombstones) in groups:
-                for chunk in (chunks := _split_table(events)):
-                    offset = group[-1].last_offset if group and chunk is chunks[-1] else 0
+            async for group, parts in groups:
+                for part in parts:
+                    offset = group[-1].last_offset if group and part is parts[-1] else 0
                     await pass_directives()
-                    if (snapshot := self._tombstones.snapshot) and snapshot is not tombstones:
-                        chunk = await asyncio.to_thread(snapshot.remove_deleted, chunk)
-                    chunk = select_event_columns(chunk, LOGGED_EVENT_SCHEMA.names)
-                    await apply(LogChunk(events=correct_times(chunk) if correct_times else chunk, offset=offset))
+                    if part.tombstones is not self._tombstones.snapshot:
+                        part = await asyncio.to_thread(finish_rows, part.rows)
+                    await apply(LogChunk(events=part.events, offset=offset))
                 if group:
                     self._event_offset = group[-1].last_offset
         self._event_offset = max(self._event_offset, catalog.revision)
