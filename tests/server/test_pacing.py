@@ -5,7 +5,7 @@ import pytest
 
 from coengage.core.resources import read_core_count
 from coengage.jit.memory import HUGE_PAGE_SIZE, map_aligned_file
-from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND, Pacer
+from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND, MIN_RATE_SHARE, Pacer
 from coengage.roles.server.versions.allocator import MIN_RELEASE_BYTE_RATE, SharedFileAllocator
 from tests.support.clocks import use_virtual_time
 
@@ -35,13 +35,32 @@ def count_freed_pages(file):
     return PAGE_COUNT - file.get_allocated_size() / HUGE_PAGE_SIZE
 
 
-@pytest.mark.parametrize(("is_busy", "expected_seconds"), [(False, 0), (True, 600)])
+async def measure_rate_share(pacer, seconds):
+    """Return the share of the highest rate at which three downloads advance together."""
+    loop, block_size = asyncio.get_running_loop(), 0.001 * BYTES_PER_CORE_SECOND * read_core_count()
+    end_time, block_count = loop.time() + seconds, 0
+    while loop.time() < end_time:
+        await asyncio.gather(*(pacer.wait_for_bytes(block_size) for _ in range(3)))
+        block_count += 3
+    return 0.001 * block_count / seconds
+
+
 @use_virtual_time
-async def test_only_a_busy_server_limits_the_sum_of_its_downloads(is_busy, expected_seconds):
-    pacer, loop = await create_pacer(is_busy), asyncio.get_running_loop()
+async def test_idle_server_does_not_limit_its_downloads():
+    pacer, loop = await create_pacer(is_busy=False), asyncio.get_running_loop()
     start_time = loop.time()
-    await asyncio.gather(*(pacer.wait_for_bytes(200 * BYTES_PER_CORE_SECOND * read_core_count()) for _ in range(3)))
-    assert loop.time() - start_time == pytest.approx(expected_seconds, abs=0.1)
+    await pacer.wait_for_bytes(1 << 40)
+    assert loop.time() == start_time
+
+
+@use_virtual_time
+async def test_busy_server_limits_the_sum_of_its_downloads_and_backs_off_while_the_log_is_late():
+    pacer = await create_pacer(is_busy=True)
+    await measure_rate_share(pacer, 45)
+    assert await measure_rate_share(pacer, 5) == pytest.approx(1, rel=0.01)
+    pacer.is_log_late = lambda: True
+    await measure_rate_share(pacer, 2)
+    assert await measure_rate_share(pacer, 10) == pytest.approx(MIN_RATE_SHARE, rel=0.01)
 
 
 @use_virtual_time

@@ -10,7 +10,9 @@ from collections.abc import Callable
 from coengage.core.resources import read_core_count
 
 BUSY_RESPONSE_RATE = 1000.0  # Per second. Below this rate, background work runs at full speed.
-BYTES_PER_CORE_SECOND = 30e6  # Of downloads.
+BYTES_PER_CORE_SECOND = 30e6  # Of downloads, at most.
+# The share of that rate halves in each sample interval in which the log is late, and otherwise grows linearly.
+MIN_RATE_SHARE, _INITIAL_RATE_SHARE, _RATE_SHARE_STEP = 0.05, 0.25, 0.005
 _MAX_THREAD_COUNT = 16  # Half of the largest default executor, which other work needs too.
 _SAMPLE_INTERVAL = 0.25
 _BURST_SECONDS = 0.01
@@ -29,8 +31,10 @@ class Pacer:
         self._read_time = read_time
         self._core_count = read_core_count()
         self._response_count, self._sampled_at = count_responses(), self._read_time()
-        self._is_busy = False
-        self._due_time = 0.0
+        self._is_busy = self._was_log_late = False
+        self._due_time = self._adjusted_at = 0.0
+        self._rate_share = _INITIAL_RATE_SHARE
+        self.is_log_late: Callable[[], bool] = lambda: False  # The first sign of a saturated network or event loop.
         self.paced_bytes = 0  # The sum over the calls of `wait_for_bytes` while the server was busy.
 
     def is_busy(self) -> bool:
@@ -47,6 +51,15 @@ class Pacer:
     async def wait_for_bytes(self, byte_count: int) -> None:
         if self.is_busy():
             self.paced_bytes += byte_count
-            now, seconds = self._read_time(), byte_count / (BYTES_PER_CORE_SECOND * self._core_count)
+            self._adjust_rate(now := self._read_time())
+            seconds = byte_count / (self._rate_share * BYTES_PER_CORE_SECOND * self._core_count)
             self._due_time = max(self._due_time, now - _BURST_SECONDS) + seconds
             await asyncio.sleep(self._due_time - now)
+
+    def _adjust_rate(self, now: float) -> None:
+        """The lag rises and falls with each poll, so any late moment of an interval counts."""
+        self._was_log_late |= self.is_log_late()
+        if now - self._adjusted_at >= _SAMPLE_INTERVAL:
+            share = self._rate_share / 2 if self._was_log_late else self._rate_share + _RATE_SHARE_STEP
+            self._rate_share, self._adjusted_at = min(max(share, MIN_RATE_SHARE), 1), now
+            self._was_log_late = False

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from coengage.config.serving import ServingConfig
-from coengage.core.clock import SteadyClock
+from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.manifest import Manifest
 from coengage.core.memory_division import MemoryDivision
 from coengage.core.slots import get_shard_slots
@@ -120,6 +120,11 @@ class VersionLoader:
                 if image_path in self._feed_tasks:
                     cleanup.push_async_callback(lambda: self._feeds[image_path].close())
                     await cancel_tasks(self._feed_tasks.pop(image_path))
+
+    def is_log_late(self, version: int) -> bool:
+        """Return whether `version` has used up half of `pool_max_lag`."""
+        live = self._live_files.get(self._image_paths.get(version, Path()))
+        return live is not None and read_clock() - live.subscription.applied_at > self._config.pool_max_lag / 2
 
     def get_feed(self, version: int) -> LiveFeed | None:
         image_path = self._image_paths.get(version)
