@@ -8,12 +8,12 @@ import pytest
 
 from coengage.cli.node_files import override_config
 from coengage.core.clock import SteadyClock, read_clock
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import CorruptFileError, UnavailableError
 from coengage.core.slots import SLOTS_PER_STRIPE, compute_slot, get_shard_slots
 from coengage.log.metadata.catalog import Catalog, read_catalog
 from coengage.log.read.reader import SegmentReader
 from coengage.log.tail import subscription as subscription_module
-from coengage.log.tail.poller import Poll, combine_polls
+from coengage.log.tail.poller import Poll, SharedPolls, combine_polls
 from coengage.log.tail.tailer import LogTailer
 from coengage.log.write.writer import LogWriter
 from coengage.transport.cluster_clock import ClusterClock, ClusterTime
@@ -254,6 +254,16 @@ async def test_poll_goes_to_a_second_relay_while_the_first_only_sends_heartbeats
             await log.append_events(600)
             assert await consumer.wait_for_rows() == log.get_expected_rows()
     assert log.addresses[0] in tailer._relay.list_avoided_nodes()
+
+
+async def test_shared_polls_recover_from_an_error_and_resume_at_the_callers_revision_after_an_idle_period():
+    results = [CorruptFileError("descriptor"), *(Poll(read_clock() - age, 0, Catalog(5, [])) for age in (0, 60, 0))]
+    polls = SharedPolls(read_poll := AsyncMock(side_effect=results))
+    with pytest.raises(CorruptFileError):
+        await polls.wait_for_poll(1)
+    for after_revision in (2, 3, 9):
+        await polls.wait_for_poll(after_revision)
+    assert [call.args[0] for call in read_poll.await_args_list] == [1, 2, 5, 9]
 
 
 def test_combined_polls_have_each_segment_once_although_relays_differ():

@@ -109,14 +109,19 @@ class SharedPolls:
     def __init__(self, read_poll: ReadPoll) -> None:
         self._read_poll = read_poll
         self._task: asyncio.Task[Poll] | None = None
+        self._last_poll: Poll | None = None
 
     async def wait_for_poll(self, after_revision: int) -> Poll:
         """`after_revision` applies only to the first poll after an idle period."""
         if self._task is None or self._task.done():
-            if self._task and read_clock() - (poll := self._task.result()).started_at < _IDLE_SECONDS:
-                after_revision = poll.catalog.revision
-            self._task = asyncio.create_task(_read_with_retries(self._read_poll, after_revision))
+            self._task = asyncio.create_task(self._read_next_poll(after_revision))
         return await asyncio.shield(self._task)
+
+    async def _read_next_poll(self, after_revision: int) -> Poll:
+        if self._last_poll and read_clock() - self._last_poll.started_at < _IDLE_SECONDS:
+            after_revision = self._last_poll.catalog.revision
+        self._last_poll = await _read_with_retries(self._read_poll, after_revision)
+        return self._last_poll
 
     async def close(self) -> None:
         await cancel_tasks(self._task)
