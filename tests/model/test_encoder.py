@@ -11,8 +11,16 @@ from scipy.special import log_softmax
 from coengage.config.build import BuildConfig
 from coengage.core.errors import InvalidInputError
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
+from coengage.graph.lists import create_empty_lists
 from coengage.graph.records import EdgeRecords, NodeFeatures, attach_ids
-from coengage.model.aggregation import MAX_NEIGHBORS, gather_vectors, scatter_vectors, select_anchors
+from coengage.model.aggregation import (
+    DIMENSION,
+    MAX_NEIGHBORS,
+    gather_vectors,
+    index_anchors,
+    scatter_vectors,
+    select_anchors,
+)
 from coengage.model.encoder import (
     TEMPERATURE,
     NeighborEncoder,
@@ -65,8 +73,15 @@ def test_select_anchors_matches_reference(seed):
         weights = lists.weights[entries]
         np.add.at(expected[node], lists.indexes[entries], np.sqrt(weights / weights.sum()))
         expected[node, node] += 0.5 * is_item[node]
-    actual = select_anchors(anchors, is_item, np.arange(10, dtype=np.uint32), lists)
+    actual = select_anchors(index_anchors(anchors), is_item, np.arange(10, dtype=np.uint32), lists)
     np.testing.assert_allclose(to_dense(actual, len(anchors)), expected[:, anchors], atol=1e-5)
+
+
+def test_anchors_that_crowd_one_bucket_are_found():
+    anchors, items = np.append(np.arange(0, 200, 2), 2**32 - 2).astype(np.uint32), np.uint32([*range(300), 2**32 - 2])
+    lists = select_anchors(index_anchors(anchors), np.ones(len(items), bool), items, create_empty_lists(len(items)))
+    assert np.diff(lists.offsets).tolist() == np.isin(items, anchors).tolist()
+    assert lists.indexes.tolist() == list(range(len(anchors)))
 
 
 @given(seeds)
@@ -75,7 +90,7 @@ def test_gather_and_scatter_match_matrix_products(seed):
     lists = generate_lists(generator, 10, 30)
     nodes = generator.integers(10, size=6, dtype=np.uint32)
     matrix = to_dense(lists, 30)[nodes]
-    table, row_scales = generator.random((30, 5), np.float32), generator.random(30, np.float32)
+    table, row_scales = generator.random((30, DIMENSION), np.float32), generator.random(30, np.float32)
     vectors = gather_vectors(lists, nodes, table)
     np.testing.assert_allclose(vectors, matrix @ table, rtol=1e-4)
     expected = table + row_scales[:, None] * (matrix.T @ vectors)
@@ -100,7 +115,7 @@ def test_propagation_matches_dense_reference(seed):
         return vectors / np.maximum(np.linalg.norm(vectors, axis=1, keepdims=True), 1e-30)
 
     generator = np.random.default_rng(seed)
-    lists, table = generate_lists(generator, 40, 30), generator.standard_normal((30, 5), np.float32)
+    lists, table = generate_lists(generator, 40, 30), generator.standard_normal((30, DIMENSION), np.float32)
     matrix = to_dense(lists, 30)
     embeddings = normalize_vectors(matrix @ table)
     whitened = embeddings @ np.linalg.inv(sqrtm(embeddings.T @ embeddings + np.eye(5)))

@@ -5,7 +5,7 @@ narrower, without their minimum and their common trailing zeros.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import pairwise
 from typing import Any
 
@@ -15,7 +15,8 @@ from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros
 from numpy.typing import DTypeLike, NDArray
 
 from coengage.core.array_file import Arrays
-from coengage.core.rows import Rows, compute_offsets
+from coengage.core.rows import Buffer, Rows, compute_offsets
+from coengage.graph.gather import create_zero_column, is_zero_column, omit_zeros
 from coengage.jit.intrinsics import (
     compile_entry,
     compile_inline,
@@ -31,6 +32,7 @@ _WORD_SIZE = 8  # Loads and stores move whole words, so every buffer ends with t
 _MAX_UNALIGNED_WIDTH = 56
 # A block's header: its minimum as a word, then a byte each for the bit width, the shift and the delta flag.
 _WIDTH, _SHIFT, _IS_DELTA, _HEADER_SIZE = range(_WORD_SIZE, _WORD_SIZE + 4)
+_ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(dict[str, tuple[str, tuple[int, ...], memoryview]])  # dtype, shape, blocks
 
 
@@ -198,29 +200,40 @@ def unpack_slices(rows: Rows, templates: Sequence[NDArray[Any]]) -> tuple[list[N
     return arrays, offsets[compute_offsets(is_used), 0]
 
 
+def _get_zero_size(count: int) -> int:
+    """Return the size of the padded blocks of `count` zeros. All of their bytes are zero."""
+    return -(-count // _BLOCK_LENGTH) * _HEADER_SIZE + _WORD_SIZE
+
+
 def pack_arrays(groups: Sequence[Arrays]) -> Rows:
     """Return one row for each of `groups`. Elements have 1, 2, 4 or 8 bytes."""
-    arrays = [np.ascontiguousarray(array) for group in groups for array in group.values()]
+
+    def describe_array(array: NDArray[Any]) -> tuple[str, tuple[int, ...], Buffer]:
+        blocks = next(packed_arrays)
+        return array.dtype.str, array.shape, bytes(_get_zero_size(array.size)) if is_zero_column(array) else blocks
+
+    arrays = [np.ascontiguousarray(omit_zeros(array)) for group in groups for array in group.values()]
     offsets, data = _pack_sources(np.array([_describe_memory(array) for array in arrays], np.int64).reshape(-1, 3))
-    blocks = (data[start : end + _WORD_SIZE].data for start, end in pairwise(offsets))
-    return Rows.from_buffers(
-        [
-            msgspec.msgpack.encode(
-                {name: (array.dtype.str, array.shape, next(blocks)) for name, array in group.items()}
-            )
-            for group in groups
-        ]
-    )
+    packed_arrays = (data[start : end + _WORD_SIZE].data for start, end in pairwise(offsets))
+    rows, row_offsets = bytearray(), [0]
+    for group in groups:
+        _ENCODER.encode_into({name: describe_array(array) for name, array in group.items()}, rows, len(rows))
+        row_offsets.append(len(rows))
+    return Rows(np.array(row_offsets), np.frombuffer(rows, np.uint8))
 
 
-def unpack_arrays(rows: Rows) -> list[dict[str, NDArray[Any]]]:
-    """Return writable copies of the groups that `pack_arrays` received."""
+def unpack_arrays(rows: Rows, optional_names: Collection[str] = ()) -> list[dict[str, NDArray[Any]]]:
+    """Return writable copies of the groups that `pack_arrays` received. `optional_names` may be zero columns."""
     groups: list[dict[str, NDArray[Any]]] = [{} for _ in range(rows.row_count)]
     targets, positions = [], []
     for row, group in enumerate(groups):
         for name, (dtype, shape, blocks) in _DECODER.decode(rows.get_row(row)).items():
+            data = np.frombuffer(blocks, np.uint8)
+            if name in optional_names and len(data) == _get_zero_size(shape[0]) and not data[:-_WORD_SIZE].any():
+                group[name] = create_zero_column(shape[0], dtype)
+                continue
             group[name] = _allocate_padded(shape, dtype)
             targets.append(_describe_memory(group[name]))
-            positions.append(np.frombuffer(blocks, np.uint8).ctypes.data)
+            positions.append(data.ctypes.data)
     _unpack_blocks(np.array(targets, np.int64).reshape(-1, 3), np.array(positions, np.int64))
     return groups

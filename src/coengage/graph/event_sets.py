@@ -8,18 +8,24 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from coengage.core.ids import mix_bits
+from coengage.events.checksum import get_initial_hash, hash_columns
 from coengage.events.values import encode_values
-from coengage.graph.gather import take_columns, take_elements
+from coengage.graph.gather import concatenate_elements, create_zero_column, omit_zeros, take_columns, take_elements
 from coengage.graph.sorting import mark_run_starts, sort_lexically
 from coengage.graph.vocabularies import Vocabulary, encode_ids, merge_vocabularies, select_used_ids
-from coengage.jit.intrinsics import compile_entry, compile_inline
+from coengage.jit.columns import create_struct
+from coengage.jit.intrinsics import compile_entry, compile_inline, to_int64
+from coengage.jit.types import Array, Struct, UInt16, UInt32
 
-_PAIR_SEED = np.uint64(0x9E3779B97F4A7C15)  # That of `hash_columns`, so that pair hashes continue into checksums.
-_TIE_SHIFT = np.uint64(40)
+_INITIAL_HASH = get_initial_hash(0)
+_TIE_SHIFT = 40
 
 
 class Entries(NamedTuple):
-    """Ordered by user, newest time, a hash of the user and the item, item, type and skew."""
+    """Ordered by user, newest time, a hash of the user and the item, item, type and skew.
+
+    The last three may be zero columns (gather.py).
+    """
 
     users: NDArray[np.uint32]
     items: NDArray[np.uint32]
@@ -28,6 +34,22 @@ class Entries(NamedTuple):
     skews: NDArray[np.int64]  # The timestamp minus `times`.
     epochs: NDArray[np.int64]  # The acknowledgement epoch of the latest copy, or 0 without a history window.
     values: NDArray[np.uint16]  # The highest code (events/values.py) among the copies of that epoch.
+
+
+class EntryArrays(Struct):
+    """Entries, as a kernel receives them. A zero column is empty."""
+
+    users: Array[UInt32]
+    items: Array[UInt32]
+    types: Array[UInt32]
+    times: Array[int]
+    skews: Array[int]
+    epochs: Array[int]
+    values: Array[UInt16]
+
+
+def convert_entries(entries: Entries) -> EntryArrays:
+    return create_struct(EntryArrays, *entries[:4], *map(omit_zeros, entries[4:]))
 
 
 class EventSet(NamedTuple):
@@ -45,28 +67,17 @@ class EventSet(NamedTuple):
         rows = np.flatnonzero(selection) if selection.dtype == np.bool_ else cast(NDArray[np.int64], selection)
         return self._replace(entries=take_columns(self.entries, rows))
 
-    def hash_pairs(self) -> NDArray[np.uint64]:
-        _hash_pairs(
-            self.users.hashes, self.entries.users, hashes := take_elements(self.items.hashes, self.entries.items)
-        )
-        return hashes
-
 
 @compile_inline
-def _hash_pair(user_hash: np.uint64, item_hash: np.uint64) -> np.uint64:
-    return mix_bits(mix_bits(_PAIR_SEED ^ user_hash) ^ item_hash)
-
-
-@compile_entry
-def _hash_pairs(user_hashes: NDArray[np.uint64], users: NDArray[np.uint32], hashes: NDArray[np.uint64]) -> None:
-    """Replace the items' `hashes` by those of their pairs."""
-    for row in range(len(hashes)):
-        hashes[row] = _hash_pair(user_hashes[users[row]], hashes[row])
+def hash_values(first: int, second: int) -> int:
+    """Equals `hash_columns` with seed 0, so that pair hashes continue into checksums."""
+    return to_int64(mix_bits(mix_bits(_INITIAL_HASH ^ np.uint64(first)) ^ np.uint64(second)))
 
 
 def _compute_tie_keys(events: EventSet) -> NDArray[np.uint64]:
     """Return the keys that put a user's items of equal time in pseudorandom order."""
-    return events.hash_pairs() >> _TIE_SHIFT << np.uint64(32) | events.entries.items
+    hashes = (take_elements(ids.hashes, column) for ids, column in zip(events[:2], events.entries[:2], strict=True))
+    return hash_columns(0, *hashes) >> _TIE_SHIFT << 32 | events.entries.items
 
 
 def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
@@ -79,7 +90,10 @@ def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
     times = np.clip(timestamps, 0, acknowledged_at)
     skews, epochs = timestamps - times, acknowledged_at // epoch_ms if epoch_ms else np.zeros_like(times)
     values = encode_values(rows)
-    entries = Entries(user_indexes, item_indexes, type_indexes, times, skews, epochs, values)
+    optional = (
+        column if column.any() else create_zero_column(len(rows), column.dtype) for column in (skews, epochs, values)
+    )
+    entries = Entries._make([user_indexes, item_indexes, type_indexes, times, *optional])
     events = EventSet(users, items, types, entries)
     order = sort_lexically(
         user_indexes,
@@ -94,11 +108,17 @@ def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
     return events.select_entries(mark_run_starts(*events.entries[:5]))
 
 
+def _renumber_ids(union: Vocabulary, new_indexes: NDArray[np.uint32], column: NDArray[np.uint32]) -> NDArray[np.uint32]:
+    return column if len(new_indexes) == len(union.hashes) else take_elements(new_indexes, column)
+
+
 def _share_vocabularies(left: EventSet, right: EventSet) -> tuple[EventSet, EventSet]:
     """Return both sets with the unions of their vocabularies. Each stays sorted, since its IDs keep their order."""
     vocabularies, *typed_indexes = zip(*map(merge_vocabularies, left[:3], right[:3]), strict=True)
     left, right = (
-        EventSet._make([*vocabularies, Entries._make([*map(take_elements, indexes, entries[:3]), *entries[3:]])])
+        EventSet._make(
+            [*vocabularies, Entries._make([*map(_renumber_ids, vocabularies, indexes, entries[:3]), *entries[3:]])]
+        )
         for indexes, entries in zip(typed_indexes, (left.entries, right.entries), strict=True)
     )
     return left, right
@@ -113,67 +133,61 @@ def concatenate_sets(sets: Sequence[EventSet]) -> EventSet:
         concatenate_sets(nonempty_sets[:middle]), concatenate_sets(nonempty_sets[middle:])
     )
     columns: list[tuple[Any, ...]] = list(zip(left.entries, right.entries, strict=True))
-    return left._replace(entries=Entries._make(map(np.concatenate, columns)))
+    return left._replace(entries=Entries._make(map(concatenate_elements, columns)))
+
+
+@compile_inline
+def get_optional(column: Any, row: int) -> int:
+    return column[row] if len(column) else 0
 
 
 @compile_inline
 def _get_tie_key(
-    entries: Entries, row: int, user_hashes: NDArray[np.uint64], item_hashes: NDArray[np.uint64]
-) -> tuple[np.uint64, np.uint32, np.uint32, np.uint64]:
+    entries: EntryArrays, row: int, user_hashes: Array[int], item_hashes: Array[int]
+) -> tuple[np.uint64, int, int, np.uint64]:
     """Return what orders the entries of one user and time. Only copies of an event have equal keys."""
-    pair_hash = _hash_pair(user_hashes[entries.users[row]], item_hashes[entries.items[row]])
-    return pair_hash >> _TIE_SHIFT, entries.items[row], entries.types[row], np.uint64(entries.skews[row])
-
-
-@compile_inline
-def _copy_entry(source: Entries, source_row: int, target: Entries, target_row: int) -> None:
-    row, index = np.uint64(source_row), np.uint64(target_row)
-    target.users[index], target.items[index] = source.users[row], source.items[row]
-    target.types[index], target.times[index] = source.types[row], source.times[row]
-    target.skews[index], target.epochs[index] = source.skews[row], source.epochs[row]
-    target.values[index] = source.values[row]
+    pair_hash = np.uint64(hash_values(user_hashes[entries.users[row]], item_hashes[entries.items[row]]))
+    skew = np.uint64(get_optional(entries.skews, row))
+    return pair_hash >> np.uint64(_TIE_SHIFT), entries.items[row], entries.types[row], skew
 
 
 @compile_entry
-def _merge_entries(
-    left: Entries, right: Entries, user_hashes: NDArray[np.uint64], item_hashes: NDArray[np.uint64], output: Entries
+def _merge_rows(
+    entries: EntryArrays, middle: int, user_hashes: Array[int], item_hashes: Array[int], rows: Array[UInt32]
 ) -> int:
-    """Write the union, with the latest copy of each event, and return its size."""
-    left_row = right_row = count = len(output.users) - len(left.users) - len(right.users)  # Zero, but no literal.
-    while left_row < len(left.users) or right_row < len(right.users):
-        is_left, is_copy = right_row == len(right.users), False
-        if left_row < len(left.users) and not is_left:
-            left_key, right_key = (
-                (left.users[left_row], -left.times[left_row]),
-                (right.users[right_row], -right.times[right_row]),
-            )
-            is_left = left_key < right_key
-            if left_key == right_key:
-                left_tie = _get_tie_key(left, left_row, user_hashes, item_hashes)
-                right_tie = _get_tie_key(right, right_row, user_hashes, item_hashes)
-                is_left, is_copy = left_tie < right_tie, left_tie == right_tie
-        if is_copy:
-            is_left = (left.epochs[left_row], left.values[left_row]) > (
-                right.epochs[right_row],
-                right.values[right_row],
-            )
-        if is_left:
-            _copy_entry(left, left_row, output, count)
-        else:
-            _copy_entry(right, right_row, output, count)
-        left_row, right_row, count = left_row + (is_left or is_copy), right_row + (not is_left or is_copy), count + 1
+    """Merge the sorted rows before and after `middle`, with the latest copy of each event. Return their count."""
+    users, times, epochs, values = entries.users, entries.times, entries.epochs, entries.values
+    left = count = 0
+    for right in range(middle, len(users)):
+        row, user, time = right, users[right], times[right]
+        while left < middle and (users[left] < user or (users[left] == user and times[left] >= time)):
+            if users[left] == user and times[left] == time:
+                left_key = _get_tie_key(entries, left, user_hashes, item_hashes)
+                right_key = _get_tie_key(entries, right, user_hashes, item_hashes)
+                if left_key == right_key:
+                    left_copy = get_optional(epochs, left), get_optional(values, left)
+                    row = left if left_copy > (get_optional(epochs, right), get_optional(values, right)) else right
+                    left += 1
+                if left_key >= right_key:
+                    break
+            rows[count], left, count = left, left + 1, count + 1
+        rows[count], count = row, count + 1
+    for row in range(left, middle):
+        rows[count], count = row, count + 1
     return count
 
 
 def merge_sets(stored: Sequence[EventSet], new: EventSet) -> EventSet:
     """Return the union. The users of each of `stored` precede those of the next."""
-    if not (len(new.entries.users) and any(len(events.entries.users) for events in stored)):
-        return concatenate_sets([*stored, new])
-    left, right = _share_vocabularies(concatenate_sets(stored), new)
-    capacity = len(left.entries.users) + len(right.entries.users)
-    output = Entries._make(np.empty(capacity, column.dtype) for column in left.entries)
-    count = _merge_entries(left.entries, right.entries, left.users.hashes, left.items.hashes, output)
-    return left._replace(entries=output).select_entries(slice(count))
+    events = concatenate_sets([concatenate_sets(stored), new]) if stored else new
+    rows = np.empty(len(events.entries.users), np.uint32)
+    if len(new.entries.users) in (0, len(rows)):
+        return events
+    hashes = (Array[int](int, ids.hashes.view(np.int64)) for ids in events[:2])
+    count = _merge_rows(
+        convert_entries(events.entries), len(rows) - len(new.entries.users), *hashes, Array(UInt32, rows)
+    )
+    return events._replace(entries=take_columns(events.entries, rows[:count]))
 
 
 def remove_unused_ids(events: EventSet) -> EventSet:
@@ -185,7 +199,7 @@ def mark_distinct_events(events: EventSet, *, latest: bool) -> NDArray[np.bool_]
     """Mark the earliest or `latest` entry of each event. Copies with a future timestamp differ in their times."""
     users, items, types, times, skews = events.entries[:5]
     is_marked = np.ones(len(users), np.bool_)
-    if (is_future := skews > 0).any():
+    if (is_future := omit_zeros(skews) > 0).any():
         is_candidate = np.isin(users, users[is_future]) & np.isin(items, items[is_future]) & (skews >= 0)
         rows = np.flatnonzero(is_candidate)[:: 1 if latest else -1]
         keys = users[rows], items[rows], types[rows], times[rows] + skews[rows]
@@ -197,7 +211,7 @@ def mark_distinct_events(events: EventSet, *, latest: bool) -> NDArray[np.bool_]
 def advance_future_times(events: EventSet, max_skew_ms: int) -> tuple[EventSet, NDArray[np.int64] | slice]:
     """Move up to `max_skew_ms` from each skew to its time. Return the sorted entries, and their rows in `events`."""
     users, _, types, times, skews = events.entries[:5]
-    if not (is_future := skews > 0).any():
+    if not (is_future := omit_zeros(skews) > 0).any():
         return events, slice(None)
     shifts = np.clip(skews, 0, max_skew_ms)
     times, skews = times + shifts, skews - shifts

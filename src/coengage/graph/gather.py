@@ -1,9 +1,10 @@
 """Reads and sums at random indexes. Unlike NumPy's, these loops prefetch, and don't convert 32-bit indexes first."""
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from coengage.graph.sorting import PREFETCH_DISTANCE, Integers
 from coengage.jit.intrinsics import compile_entry, prefetch
@@ -29,8 +30,30 @@ def _view_as_unsigned(array: NDArray[Any]) -> Integers:
     return np.require(array, requirements=("C", "W")).view(f"u{array.itemsize}")
 
 
+def create_zero_column(length: int, dtype: DTypeLike) -> NDArray[Any]:
+    """Return read-only zeros that take no memory. Gathers, concatenations and bit packing keep them so."""
+    return np.broadcast_to(np.zeros((), dtype), length)
+
+
+def is_zero_column(column: NDArray[Any]) -> bool:
+    return column.strides == (0,) and not column[:1].any()
+
+
+def omit_zeros(column: NDArray[Any]) -> NDArray[Any]:
+    """Return `column`, or no elements if it is a zero column."""
+    return column[:0] if is_zero_column(column) else column
+
+
+def concatenate_elements(parts: Sequence[NDArray[Any]]) -> NDArray[Any]:
+    if all(map(is_zero_column, parts)):
+        return create_zero_column(sum(map(len, parts)), parts[0].dtype)
+    return np.concatenate(parts)
+
+
 def take_elements(values: NDArray[Any], indexes: Integers) -> NDArray[Any]:
     """Return `values[indexes]`, for one dimension and non-negative `indexes`."""
+    if len(values) and is_zero_column(values):
+        return create_zero_column(len(indexes), values.dtype)
     output = np.empty(len(indexes), values.dtype)
     if not _take_elements(_view_as_unsigned(values), _view_as_unsigned(indexes), _view_as_unsigned(output)):
         raise IndexError(f"indexes from {indexes.min()} to {indexes.max()} exceed values of length {len(values)}")

@@ -53,8 +53,9 @@ def compute_influence(
     """
     if len(event_times) == 0:
         return np.ones(0)
-    last_times = np.maximum.reduceat(event_times, event_offsets[:-1])
-    first_times = np.minimum.reduceat(np.where(event_times > 0, event_times, last_times.max()), event_offsets[:-1])
+    starts = event_offsets[:-1]
+    known_counts = np.add.reduceat(event_times > 0, starts, dtype=np.int64)
+    last_times, first_times = event_times[starts], event_times[starts + np.maximum(known_counts - 1, 0)]
     days = ((last_times - first_times) / _DAY_MS).clip(1, count_active_days(event_offsets, event_times))
     degrees, daily_events = np.diff(offsets), np.diff(event_offsets) / days
     crawling = _compute_excess(degrees / days, _MIN_DAILY_ITEM_LIMIT)

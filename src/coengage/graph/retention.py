@@ -14,10 +14,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.aggregates import MAX_LEVEL, MAX_USED_LEVEL, RetentionRule
-from coengage.graph.event_sets import Entries, EventSet, advance_future_times, mark_distinct_events
-from coengage.graph.gather import take_elements
-from coengage.graph.sorting import find_distinct, mark_run_starts, sort_lexically
-from coengage.jit.compile import compile_kernel
+from coengage.graph.event_sets import EntryArrays, EventSet, advance_future_times, convert_entries, mark_distinct_events
+from coengage.graph.gather import omit_zeros, take_elements
+from coengage.graph.sorting import PREFETCH_DISTANCE, find_distinct, mark_run_starts, sort_lexically
+from coengage.jit.arrays import prefetch_element
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.types import Array, UInt16
 
 _HOUR_MS = 3_600_000
 _MIN_RANK = 8  # Keeps a short session whole.
@@ -34,40 +36,53 @@ class EventLimit(NamedTuple):
     share: float = 1.0
 
 
-@compile_kernel()
+@compile_entry
 def _compute_levels(
-    entries: Entries,
-    is_counted: NDArray[np.bool_],
-    epochs: NDArray[np.int64],
-    epoch_count: int,
+    entries: EntryArrays,
+    is_counted: Array[bool],
     cut_time_ms: int,
-    lifetimes: NDArray[np.float64],
-) -> NDArray[np.uint16]:
-    users, types, times = entries.users, entries.types, entries.times
-    levels = np.zeros(len(users), np.uint16)
-    ranks = np.zeros((len(lifetimes), epoch_count), np.int64)  # By type: the entries of this epoch or a later one.
-    rank_users = np.full(len(lifetimes), -1)  # By type: whose entries `ranks` counts.
-    for row, event_type in enumerate(types):
-        if rank_users[event_type] != users[row]:
-            rank_users[event_type], ranks[event_type] = users[row], 0
-        for epoch in range(epochs[row] + 1):
-            ranks[event_type, epoch] += is_counted[row]
-        rank, age_ms = ranks[event_type, epochs[row]], max(cut_time_ms - times[row], 0)
-        if lifetimes[event_type] == 0:
-            levels[row] = MAX_LEVEL
-        elif age_ms > _PROTECTED_AGE_MS or rank > _PROTECTED_RANK:
-            cost = np.float32(max(rank, _MIN_RANK) * (age_ms / _HOUR_MS + 1) / lifetimes[event_type])
-            levels[row] = min(max(int(cost.view(np.int32) >> _LEVEL_SHIFT) - _LEVEL_BIAS, 1), MAX_USED_LEVEL)
-    return levels
+    lifetimes: Array[float],
+    ranks: Array[int],
+    levels: Array[UInt16],
+) -> None:
+    """`ranks` has for each type the user, and for each epoch that user's entries of this epoch or a later one."""
+    users, types, times, epochs = entries.users, entries.types, entries.times, entries.epochs
+    stride = len(ranks) // max(len(lifetimes), 1)
+    for row in range(len(levels)):
+        type_ranks, lifetime = ranks[types[row] * stride :], lifetimes[types[row]]
+        same_user_mask, type_ranks[0] = -(type_ranks[0] == users[row]), users[row]
+        if len(epochs):
+            for epoch in range(stride - 1):
+                type_ranks[1 + epoch] = (type_ranks[1 + epoch] & same_user_mask) + (
+                    is_counted[row] & (epoch <= epochs[row])
+                )
+            rank = type_ranks[1 + epochs[row]]
+        else:
+            type_ranks[1] = rank = (type_ranks[1] & same_user_mask) + is_counted[row]
+        age_ms = max(cut_time_ms - times[row], 0)
+        cost = np.float32(max(rank, _MIN_RANK) * (age_ms / _HOUR_MS + 1) / lifetime)
+        level = min(max(int(cost.view(np.int32) >> _LEVEL_SHIFT) - _LEVEL_BIAS, 1), MAX_USED_LEVEL)
+        levels[row] = level * ((age_ms > _PROTECTED_AGE_MS) | (rank > _PROTECTED_RANK)) if lifetime else MAX_LEVEL
 
 
 def _compute_sorted_levels(events: EventSet, is_counted: NDArray[np.bool_], rule: RetentionRule) -> NDArray[np.uint16]:
-    lifetimes = np.array([rule.lifetimes.get(name, 1) for name in events.types.decode_ids()], np.float64)
-    epochs = events.entries.epochs
+    lifetimes = [rule.lifetimes.get(name, 1) for name in events.types.decode_ids()]
+    epochs = omit_zeros(events.entries.epochs)
     if rule.epoch_ms:  # All epochs before the window leave it together, at the next build.
         _, epochs = find_distinct(np.maximum(epochs - rule.first_epoch + 1, 0))
-    epoch_count = int(epochs.max(initial=0)) + 1
-    return _compute_levels(events.entries, is_counted, epochs, epoch_count, rule.cut_time_ms, lifetimes)
+    ranks, levels = (
+        np.zeros(len(lifetimes) * (epochs.max(initial=0) + 2), np.int64),
+        np.empty(len(is_counted), np.uint16),
+    )
+    _compute_levels(
+        convert_entries(events.entries._replace(epochs=epochs)),
+        Array.convert(bool, is_counted),
+        rule.cut_time_ms,
+        Array.convert(float, lifetimes),
+        Array(int, ranks),
+        Array(UInt16, levels),
+    )
+    return levels
 
 
 def _compute_advanced_levels(
@@ -90,17 +105,39 @@ def compute_levels(events: EventSet, rule: RetentionRule) -> tuple[NDArray[np.ui
     return levels, is_counted
 
 
+@compile_entry
+def _count_levels(
+    entries: EntryArrays,
+    levels: Array[UInt16],
+    is_counted: Array[bool],
+    user_sizes: Array[UInt16],
+    item_sizes: Array[UInt16],
+    totals: Array[int],
+) -> None:
+    users, items = entries.users, entries.items
+    for row in range(len(levels)):
+        prefetch_element(item_sizes, items[min(row + PREFETCH_DISTANCE, len(items) - 1)])
+        totals[levels[row]] += is_counted[row]
+        totals[MAX_LEVEL + 1 + levels[row]] += is_counted[row] * (user_sizes[users[row]] + item_sizes[items[row]])
+
+
+def count_levels(events: EventSet, levels: NDArray[np.uint16], is_counted: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Return the number of counted events by level, and the summed lengths of their user and item IDs."""
+    sizes = (Array.convert(UInt16, np.diff(vocabulary.ids.offsets)) for vocabulary in events[:2])
+    totals, entries = np.zeros((2, MAX_LEVEL + 1), np.int64), convert_entries(events.entries)
+    _count_levels(entries, Array(UInt16, levels), Array(bool, is_counted), *sizes, Array(int, totals))
+    return totals
+
+
 def mark_listed_types(events: EventSet, event_types: Collection[str]) -> NDArray[np.bool_]:
     is_listed = np.array([name in event_types for name in events.types.decode_ids()], np.bool_)
-    return (
-        np.ones(len(events.entries.types), np.bool_)
-        if is_listed.all()
-        else take_elements(is_listed, events.entries.types)
-    )
+    if is_listed.all() or not is_listed.any():
+        return np.full(len(events.entries.types), is_listed.all())
+    return take_elements(is_listed, events.entries.types)
 
 
 def count_unlisted_types(events: EventSet, event_types: Collection[str]) -> dict[str, int]:
-    counts = np.bincount(events.entries.types[~mark_listed_types(events, event_types)])
+    counts = np.bincount(events.entries.types[np.flatnonzero(~mark_listed_types(events, event_types))])
     return {name: int(count) for name, count in zip(events.types.decode_ids(), counts, strict=False) if count}
 
 

@@ -23,6 +23,9 @@ class Vocabulary(NamedTuple):
     def decode_ids(self) -> list[str]:
         return [value.decode() for value in self.ids.to_arrow().to_pylist()]
 
+    def take(self, indexes: NDArray[np.int64]) -> "Vocabulary":
+        return Vocabulary(self.ids.take(indexes), self.hashes[indexes])
+
 
 def encode_ids(ids: pa.ChunkedArray) -> tuple[Vocabulary, NDArray[np.uint32]]:
     """Return the vocabulary of `ids` and the index of each. IDs are compared by their bytes."""
@@ -99,12 +102,17 @@ def _mark_indexes(indexes: NDArray[np.uint32], is_used: NDArray[np.bool_]) -> No
         is_used[index] = True
 
 
-def select_used_ids(vocabulary: Vocabulary, indexes: NDArray[np.uint32]) -> tuple[Vocabulary, NDArray[np.uint32]]:
-    """Return the IDs that `indexes` refer to, and `indexes` as they refer to those."""
-    _mark_indexes(indexes, is_used := np.zeros(len(vocabulary.hashes), np.bool_))
+def select_marked_ids(
+    vocabulary: Vocabulary, is_used: NDArray[np.bool_], indexes: NDArray[np.uint32]
+) -> tuple[Vocabulary, NDArray[np.uint32]]:
+    """Return the used IDs, and `indexes` as they refer to those."""
     if is_used.all():
         return vocabulary, indexes
-    used_indexes, new_indexes = np.flatnonzero(is_used), np.cumsum(is_used, dtype=np.uint32) - np.uint32(1)
-    return Vocabulary(vocabulary.ids.take(used_indexes), vocabulary.hashes[used_indexes]), take_elements(
-        new_indexes, indexes
-    )
+    used_indexes, new_indexes = np.flatnonzero(is_used), np.empty(len(is_used), np.uint32)
+    new_indexes[used_indexes] = np.arange(len(used_indexes), dtype=np.uint32)
+    return vocabulary.take(used_indexes), take_elements(new_indexes, indexes)
+
+
+def select_used_ids(vocabulary: Vocabulary, indexes: NDArray[np.uint32]) -> tuple[Vocabulary, NDArray[np.uint32]]:
+    _mark_indexes(indexes, is_used := np.zeros(len(vocabulary.hashes), np.bool_))
+    return select_marked_ids(vocabulary, is_used, indexes)

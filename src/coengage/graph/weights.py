@@ -12,9 +12,12 @@ from coengage.graph.gather import sum_by_index
 from coengage.graph.influence import compute_earned_influence
 from coengage.graph.lists import repeat_weights, sum_rows
 from coengage.graph.packing import SCORE_SHIFT
-from coengage.graph.sorting import Integers, mark_run_starts
+from coengage.graph.sorting import PREFETCH_DISTANCE, Integers, mark_run_starts
+from coengage.jit.arrays import prefetch_element
 from coengage.jit.casts import to_float32
-from coengage.jit.intrinsics import compile_inline
+from coengage.jit.columns import create_struct
+from coengage.jit.intrinsics import compile_entry, compile_inline
+from coengage.jit.types import Array, Float32, Struct, UInt32, get_dtype
 
 DECAY_FLOOR = 1e-3
 _HEAVIEST_TYPE_UNITS = 4  # With the default weights, a click is one unit.
@@ -28,6 +31,8 @@ _MAX_OUTLIER_SHARE = 0.05
 MIN_HUB_DEGREE = 4096
 HUB_SHARE = 0.002
 _RECENT_SEED_SHARE, _RECENCY_STEP_COUNT, _MAX_RECENCY_SAMPLE_SIZE = 0.9, 16, 8192
+_RECENCY_SEARCH_DISTANCES = 8, 4, 2, 1
+_MAX_TRAFFIC_SAMPLE_SIZE = 1 << 16
 _MAX_DISTANCE = 256
 _MIN_FACTOR = 1e-15  # Keeps the products of factors from underflowing.
 
@@ -59,11 +64,15 @@ def raise_degrees(degrees: Integers, exponent: float) -> NDArray[np.float32]:
     return np.maximum(degrees, 1).astype(np.float32) ** np.float32(-exponent)
 
 
+def _sample_times(times: NDArray[np.int64], max_count: int) -> NDArray[np.int64]:
+    return times[:: len(times) // max_count + 1]
+
+
 def find_newest_time(times: NDArray[np.int64], ranking: RankingConfig) -> int:
     """Return the time from which decay counts. A few events long after an old log must not decay all the others."""
     if ranking.half_life is None or len(times) == 0:
         return int(times.max(initial=0))
-    times = np.sort(times)
+    times = np.sort(_sample_times(times, _MAX_TRAFFIC_SAMPLE_SIZE))
     recent_counts = np.arange(1, len(times) + 1) - np.searchsorted(times, times - 1000 * ranking.half_life)
     outlier_count = np.argmax(recent_counts[::-1] >= _MIN_TRAFFIC_SHARE * np.median(recent_counts))
     return int(times[-1 - outlier_count] if outlier_count <= _MAX_OUTLIER_SHARE * len(times) else times[-1])
@@ -83,38 +92,74 @@ def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
 def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each history entry's contribution to the popular list and to its cluster's top items."""
     user_factors = repeat_weights(raise_degrees(np.diff(histories.offsets), 0.5), histories.offsets)
-    return user_factors * np.log1p(_HEAVIEST_TYPE_UNITS * histories.strengths) * decay
+    terms = _HEAVIEST_TYPE_UNITS * histories.strengths
+    np.log1p(terms, out=terms)
+    terms *= user_factors
+    terms *= decay
+    return terms
 
 
-def _compute_seed_rates(times: NDArray[np.int64]) -> NDArray[np.float32]:
-    """Return each engagement's term. Its recent part halves with each tenth of the engagements that are newer."""
-    if len(times) == 0:
-        return np.zeros(0, np.float32)
-    shares = np.linspace(0, 1, _RECENCY_STEP_COUNT + 1)
-    bounds = np.quantile(times[:: len(times) // _MAX_RECENCY_SAMPLE_SIZE + 1], shares[1:-1], method="lower")
-    terms = np.exp2(10 * shares, dtype=np.float32)[np.searchsorted(bounds, times)]
-    return terms * np.float32(_RECENT_SEED_SHARE / terms.mean(dtype=np.float64)) + np.float32(1 - _RECENT_SEED_SHARE)
+class _ItemSums(Struct):
+    """A row of ItemStatistics, which takes one cache miss."""
+
+    degree: UInt32
+    paired_degree: UInt32
+    recency: Float32
+    decayed_degree: Float32
+    popularity: Float32
+    paired_popularity: Float32
 
 
-def sum_item_statistics(
-    items: NDArray[np.uint32], terms: ItemStatistics, decay: NDArray[np.float32], item_count: int = 0
-) -> ItemStatistics:
+class _Terms(Struct):
+    offsets: Array[int]
+    items: Array[UInt32]
+    times: Array[int]
+    decay: Array[Float32]
+    popularity: Array[Float32]
+    recency_bounds: Array[int]  # The times between the _RECENCY_STEP_COUNT equal shares of the engagements.
+    recency_terms: Array[Float32]
+
+
+@compile_entry
+def _sum_terms(terms: _Terms, items: Array[_ItemSums]) -> None:
+    indexes, bounds = terms.items, terms.recency_bounds
+    for user in range(len(terms.offsets) - 1):
+        is_paired = terms.offsets[user + 1] - terms.offsets[user] > 1
+        for entry in range(terms.offsets[user], terms.offsets[user + 1]):
+            prefetch_element(items, indexes[min(entry + PREFETCH_DISTANCE, len(indexes) - 1)])
+            sums, popularity, step = items[indexes[entry]], terms.popularity[entry], 0
+            for distance in _RECENCY_SEARCH_DISTANCES:
+                step += distance * (bounds[step + distance - 1] < terms.times[entry])
+            sums.degree += 1
+            sums.paired_degree += is_paired
+            sums.recency += terms.recency_terms[step]
+            sums.decayed_degree += terms.decay[entry]
+            sums.popularity += popularity
+            sums.paired_popularity += popularity * to_float32(is_paired)
+
+
+def sum_item_statistics(items: NDArray[np.uint32], terms: ItemStatistics, decay: NDArray[np.float32]) -> ItemStatistics:
     """Combine the `terms` of each item. `decay` converts each term to the reference time."""
     degrees, weights = np.stack(terms[:2]), np.stack(terms[2:])
     weights[1:] *= decay
-    return ItemStatistics(*sum_by_index(items, degrees, item_count), *sum_by_index(items, weights, item_count))
+    return ItemStatistics(*sum_by_index(items, degrees), *sum_by_index(items, weights))
 
 
 def compute_item_statistics(
     histories: Histories, newest_time: int, ranking: RankingConfig, item_count: int = 0
 ) -> ItemStatistics:
-    is_paired = repeat_weights(np.diff(histories.offsets) > 1, histories.offsets)
-    ones = np.ones_like(is_paired)
-    popularity = compute_popularity_terms(histories, ones)
-    counts = ones.astype(np.uint32), is_paired.astype(np.uint32)
-    terms = ItemStatistics(*counts, _compute_seed_rates(histories.timestamps), ones, popularity, popularity * is_paired)
-    decay = compute_decay(histories.timestamps, newest_time, ranking)
-    return sum_item_statistics(histories.items, terms, decay, item_count)
+    """The recent part of an engagement's seed rate halves with each tenth of the engagements that are newer."""
+    offsets, items, _, times, *_ = histories
+    shares, sampled_times = np.linspace(0, 1, _RECENCY_STEP_COUNT + 1), _sample_times(times, _MAX_RECENCY_SAMPLE_SIZE)
+    bounds = np.quantile(sampled_times, shares[1:-1], method="lower") if len(times) else ()
+    decay = compute_decay(times, newest_time, ranking)
+    factors = decay, compute_popularity_terms(histories, decay), bounds, np.exp2(10 * shares)
+    sums = np.zeros(max(int(items.max(initial=0)) + bool(len(items)), item_count), get_dtype(_ItemSums))
+    _sum_terms(create_struct(_Terms, offsets, items, times, *factors), Array(_ItemSums, sums))
+    degrees, paired_degrees, recency, *columns = (sums[name].copy() for name in _ItemSums.__annotations__)
+    recency *= _RECENT_SEED_SHARE * len(items) / max(recency.sum(dtype=np.float64), 1)
+    recency += np.multiply(degrees, 1 - _RECENT_SEED_SHARE, dtype=np.float32)
+    return ItemStatistics(degrees, paired_degrees, recency, *columns)
 
 
 def compute_target_factors(statistics: ItemStatistics, pair_count: int, ranking: RankingConfig) -> NDArray[np.float32]:

@@ -1,6 +1,7 @@
 """The node encoder: an embedding table for well-connected items, aggregated over PageRank neighbors."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Self, cast
 
 import numpy as np
@@ -10,9 +11,15 @@ from coengage.core.array_file import Arrays
 from coengage.core.ids import hash_ids
 from coengage.core.rows import NeighborLists
 from coengage.graph.records import EdgeRecords, NodeFeatures, NodesWithIds, get_max_record_count
-from coengage.model.aggregation import gather_vectors, scatter_vectors, select_anchors
+from coengage.model.aggregation import (
+    DIMENSION,
+    AnchorIndex,
+    gather_vectors,
+    index_anchors,
+    scatter_vectors,
+    select_anchors,
+)
 
-DIMENSION = 64  # An untrained row holds the bits of its anchor's key.
 BASE_ANCHOR_COUNT = 1 << 17
 ITEMS_PER_ANCHOR = 64
 PROPAGATION_STEPS = 3
@@ -143,8 +150,7 @@ class NeighborEncoder:
 
     @classmethod
     def from_arrays(cls, arrays: Arrays) -> Self:
-        # Kernels are compiled anew for read-only arrays.
-        return cls(*(np.require(arrays[name], requirements="W") for name in ("anchors", "keys", "table")))
+        return cls(arrays["anchors"], arrays["keys"], arrays["table"])
 
     def _limit_changes(self, previous: Self, lists: NeighborLists, records: EdgeRecords) -> None:
         """Apply only the smallest of UPDATE_SHARES that stays within LOSS_TOLERANCE, if there is one.
@@ -161,5 +167,9 @@ class NeighborEncoder:
                 return
         self.table[rows] = trained_vectors
 
+    @cached_property
+    def _index(self) -> AnchorIndex:
+        return index_anchors(self.anchors)
+
     def _select_anchors(self, nodes: NodeFeatures) -> NeighborLists:
-        return select_anchors(self.anchors, nodes.is_item, nodes.indexes, nodes.item_neighbors)
+        return select_anchors(self._index, nodes.is_item, nodes.indexes, nodes.item_neighbors)

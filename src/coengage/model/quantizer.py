@@ -11,7 +11,13 @@ from numpy.typing import NDArray
 
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.rows import NO_INDEX
+from coengage.jit.arrays import get_array_address
 from coengage.jit.compile import compile_kernel
+from coengage.jit.float_lanes import fill_floats, multiply_add
+from coengage.jit.intrinsics import compile_entry
+from coengage.jit.lane_loads import load_word_lanes
+from coengage.jit.types import Array, Float32, UInt32
+from coengage.jit.vectors import LANE_COUNT, find_first_lane
 from coengage.model.encoder import normalize_rows
 
 NO_CODE = NO_INDEX
@@ -91,29 +97,34 @@ def train_codebook(
     return centroids if compute_error(centroids) <= max_error else new_centroids
 
 
-@compile_kernel(_nrt=False)
+@compile_entry
 def _merge_nearest(
-    products: NDArray[np.float32],
-    half_norms: NDArray[np.float32],
-    rows: NDArray[np.int64],
+    products: Array[Float32],
+    half_norms: Array[Float32],
+    rows: Array[int],
     first_code: int,
-    scores: NDArray[np.float32],
-    codes: NDArray[np.uint32],
+    count: int,
+    all_scores: Array[Float32],
+    all_codes: Array[UInt32],
 ) -> None:
-    """Insert centroids into the descending `scores` of `rows`. The nearest has the highest `product - norm^2 / 2`."""
-    last_column = scores.shape[1] - 1
+    """Insert centroids into the descending scores of `rows`. The nearest has the highest `product - norm^2 / 2`."""
     for position in range(len(rows)):
-        row = np.uint64(rows[position])
-        threshold = scores[row, last_column]
-        for centroid in range(len(half_norms)):
-            score = products[position, centroid] - half_norms[centroid]
-            if score > threshold:
-                column = last_column
-                while column > 0 and scores[row, column - 1] < score:
-                    scores[row, column], codes[row, column] = scores[row, column - 1], codes[row, column - 1]
+        scores, codes = all_scores[count * rows[position] :], all_codes[count * rows[position] :]
+        row_products = products[position * len(half_norms) :]
+        for block in range(0, len(half_norms), LANE_COUNT):
+            lanes = (1 << min(len(half_norms) - block, LANE_COUNT)) - 1
+            norms = load_word_lanes(get_array_address(half_norms[block:]), lanes)
+            block_scores = multiply_add(norms, -1.0, load_word_lanes(get_array_address(row_products[block:]), lanes))
+            while True:
+                lanes &= multiply_add(fill_floats(scores[count - 1]), -1.0, block_scores) >= 1  # Positive differences.
+                if not lanes:
+                    break
+                centroid, column = block + find_first_lane(lanes), count - 1
+                score, lanes = row_products[centroid] - half_norms[centroid], lanes & lanes - 1
+                while column > 0 and scores[column - 1] < score:
+                    scores[column], codes[column] = scores[column - 1], codes[column - 1]
                     column -= 1
-                scores[row, column], codes[row, column] = score, first_code + centroid
-                threshold = scores[row, last_column]
+                scores[column], codes[column] = score, first_code + centroid
 
 
 def _search_codebooks(
@@ -122,12 +133,13 @@ def _search_codebooks(
     """Return each vector's nearest centroids and their scores. A search is a codebook and the rows that visit it."""
     scores = np.full((len(vectors), count), -np.inf, np.float32)
     codes = np.full(scores.shape, NO_CODE, np.uint32)
+    results = Array[Float32](Float32, scores), Array[UInt32](UInt32, codes)
     for index, (rows, codebook) in enumerate(searches):
-        half_norms = np.vecdot(codebook, codebook) / 2
+        half_norms, first_code = Array.convert(Float32, np.vecdot(codebook, codebook) / 2), index * len(codebook)
         for start in range(0, len(rows), _BATCH_SIZE):
             batch = rows[start : start + _BATCH_SIZE]
-            products = vectors.take(batch, axis=0) @ codebook.T
-            _merge_nearest(products, half_norms, batch, index * len(codebook), scores, codes)
+            products = Array.convert(Float32, vectors.take(batch, axis=0) @ codebook.T)
+            _merge_nearest(products, half_norms, Array(int, batch), first_code, count, *results)
     return codes, scores
 
 

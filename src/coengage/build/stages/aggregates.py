@@ -8,14 +8,15 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from coengage.build.executor import Store
+from coengage.build.executor import RowFiles, Store
 from coengage.build.plan import find_overlapping_parts, get_partition_count, get_partitions
 from coengage.build.table_parts import read_table_parts, write_table_parts
-from coengage.build.tables import read_messages, write_messages
+from coengage.build.tables import fetch_common_rows, restore_columns, write_messages
 from coengage.config.build import BuildConfig
-from coengage.core.aggregates import MAX_LEVEL, RetentionRule
+from coengage.core.aggregates import RetentionRule
 from coengage.core.files import FileReference
 from coengage.core.ids import hash_ids, hash_rows
+from coengage.core.row_gather import copy_rows
 from coengage.core.rows import Rows
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import hash_events
@@ -28,6 +29,7 @@ from coengage.events.schema import (
     select_event_columns,
 )
 from coengage.events.values import append_values
+from coengage.graph.bit_packing import unpack_arrays
 from coengage.graph.event_sets import (
     Entries,
     EventSet,
@@ -37,10 +39,11 @@ from coengage.graph.event_sets import (
     remove_future_copies,
     remove_unused_ids,
 )
-from coengage.graph.gather import sum_by_index, take_elements
+from coengage.graph.gather import omit_zeros, take_elements
 from coengage.graph.retention import (
     EventLimit,
     compute_levels,
+    count_levels,
     count_unlisted_types,
     mark_listed_types,
     select_retained,
@@ -50,6 +53,7 @@ from coengage.graph.vocabularies import Vocabulary
 RowFilter: TypeAlias = Callable[[pa.Table], pa.Table]
 
 _COLUMNS = [*EVENT_SCHEMA.names, "acknowledged_at"]
+_OPTIONAL_COLUMNS = [f"entries.{name}" for name in Entries._fields[4:]]
 
 
 class LogRows(NamedTuple):
@@ -79,7 +83,8 @@ def write_part(store: Store, name: str, part: int, events: EventSet) -> FileRefe
 def _read_parts(store: Store, files: Sequence[FileReference | None], index: int, count: int) -> Iterator[EventSet]:
     """Yield the stored events of hash range `index` of `count`."""
     for file in filter(None, (files[part] for part in find_overlapping_parts(index, count, len(files)))):
-        [part] = read_messages(store, [file], 0, _PartFile)
+        [arrays] = unpack_arrays(copy_rows(fetch_common_rows(store, RowFiles([file]), [0])), _OPTIONAL_COLUMNS)
+        part = restore_columns(_PartFile, arrays)
         events = EventSet._make([*(Vocabulary(ids, hash_rows(ids, 0)) for ids in part[:3]), part.entries])
         users = np.searchsorted(get_partitions(events.users.hashes, count), [index, index + 1]).astype(np.uint32)
         yield events.select_entries(slice(*np.searchsorted(events.entries.users, users)))
@@ -218,24 +223,15 @@ def _remove_outdated(events: EventSet, stored_offset: int, first_epoch: int, row
     # Only a deletion after `stored_offset` removes these rows, and it removes all of the user's stored events.
     users = pa.table({"user_id": events.users.ids.to_arrow()})
     is_user_kept = mark_kept_rows(users, timestamp=MAX_TIMESTAMP)
-    is_kept = take_elements(is_user_kept, events.entries.users) & (events.entries.epochs >= first_epoch)
+    is_kept = take_elements(is_user_kept, events.entries.users)
+    if first_epoch:
+        is_kept &= events.entries.epochs >= first_epoch
     # An amendment of an earlier deletion removes single events of a returning user.
     if (is_returning := is_user_kept & ~mark_kept_rows(users, timestamp=UNKNOWN_TIMESTAMP)).any():
         indexes = np.flatnonzero(is_kept & is_returning[events.entries.users])
         rows = _decode_entries(events.select_entries(indexes)).drop_columns("acknowledged_at")
         is_kept[indexes] = mark_kept_rows(rows, is_legacy=True)  # Their timestamps have already been checked.
     return events.select_entries(is_kept)
-
-
-def _count_levels(events: EventSet, levels: NDArray[np.uint16], is_counted: NDArray[np.bool_]) -> NDArray[np.int64]:
-    """Return the number of counted events by level, and the summed lengths of their user and item IDs."""
-    terms = np.stack([is_counted, is_counted], dtype=np.int64)
-    user_sizes, item_sizes = (
-        take_elements(np.diff(vocabulary.ids.offsets).astype(np.uint16), indexes)
-        for vocabulary, indexes in zip(events[:2], events.entries[:2], strict=True)
-    )
-    terms[1] *= user_sizes + item_sizes
-    return sum_by_index(levels.astype(np.uint32), terms, MAX_LEVEL + 1)
 
 
 def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
@@ -263,10 +259,13 @@ def merge_part(store: Store, inputs: MergeInputs, task: int) -> MergeResult:
         events = events._replace(entries=events.entries._replace(epochs=epochs))
     levels, is_counted = compute_levels(events, rule)
     is_counted &= mark_listed_types(events, inputs.event_types)
-    level_counts, level_id_bytes = _count_levels(events, levels, is_counted)
+    level_counts, level_id_bytes = count_levels(events, levels, is_counted)
     events = events.select_entries((levels <= inputs.max_level) & ~mark_listed_types(events, inputs.evicted_types))
     file = write_part(store, inputs.name, part, events)
-    has_values, removed_counts = bool(events.entries.values.any()), count_unlisted_types(events, inputs.event_types)
+    has_values, removed_counts = (
+        bool(omit_zeros(events.entries.values).any()),
+        count_unlisted_types(events, inputs.event_types),
+    )
     return MergeResult(
         file, len(events.entries.users), level_counts, totals, level_id_bytes, has_values, has_used_rows, removed_counts
     )

@@ -26,7 +26,6 @@ from coengage.build.tables import (
     read_columns,
     read_lists,
     restore_columns,
-    select_columns,
     slice_ids,
     write_columns,
     write_lists,
@@ -40,14 +39,14 @@ from coengage.core.slots import SLOT_COUNT
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.lists import (
-    get_entry_positions,
     repeat_rows,
+    take_rows,
 )
 from coengage.graph.packing import concatenate_rows, unpack_lists
 from coengage.graph.pagerank import NodeType
 from coengage.graph.selection import select_top
 from coengage.graph.sorting import find_distinct, sort_lexically
-from coengage.graph.weights import compute_decay, compute_popularity_terms
+from coengage.graph.weights import compute_decay, compute_popularity_terms, find_trusted_users
 from coengage.index.encoders import (
     encode_cluster_lists,
     encode_item_ids,
@@ -115,10 +114,10 @@ def compute_cluster_terms(
 ) -> ClusterTerms:
     """Return the contributions of the users' newest items to their clusters' top items, ordered by cluster."""
     weights = compute_popularity_terms(histories, compute_decay(histories.timestamps, newest_time, ranking))
-    terms = ClusterTerms(repeat_rows(codes, histories.offsets), histories.items, weights)
-    is_recent = get_entry_positions(histories.offsets) < budget.segment_length
-    entries = np.flatnonzero(is_recent & (weights > 0) & (terms.clusters != NO_CODE))
-    return select_columns(terms, entries[sort_lexically(terms.clusters[entries])])
+    users = np.flatnonzero(find_trusted_users(histories) & (codes != NO_CODE))
+    users = users[sort_lexically(codes[users])]
+    terms = take_rows(NeighborLists(histories.offsets, histories.items, weights), users, budget.segment_length)
+    return ClusterTerms(repeat_rows(codes[users], terms.offsets), terms.indexes, terms.weights)
 
 
 def rank_cluster_items(terms: ClusterTerms, clusters: range, list_length: int) -> NeighborLists:

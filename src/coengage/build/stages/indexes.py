@@ -27,8 +27,8 @@ from coengage.graph.aggregation import ValueCounts, count_values, fold_pairs
 from coengage.graph.budgets import SamplingBudget
 from coengage.graph.event_sets import EventSet, remove_future_copies
 from coengage.graph.gather import take_columns, take_elements
-from coengage.graph.influence import compute_trend_weights
 from coengage.graph.lists import repeat_rows
+from coengage.graph.packing import SCORE_SHIFT, round_weights
 from coengage.graph.sampling import create_item_features
 from coengage.graph.trends import (
     TREND_HALF_LIVES_MS,
@@ -49,6 +49,8 @@ from coengage.index.formats import POPULAR_LENGTH
 
 TRENDING_ITEM_COUNT = 1 << 20
 _TRENDING_HALF_LIFE_INDEX = 2  # Of the count that selects them.
+_TREND_SHIFT = 9  # Reported trending counts lose this many low bits.
+_MAX_AGE_SAMPLE_SIZE = 1 << 14  # For a type's median age in one partition.
 _MIN_SLOT_ITEMS = 8192  # For each partition, or each slot if there are more partitions.
 
 
@@ -67,7 +69,7 @@ class ScoredItems(NamedTuple):
 class TrendingItems(NamedTuple):
     items: NDArray[np.uint32]  # Relative to the partition's first item.
     degrees: NDArray[np.uint32]
-    first_times: NDArray[np.int64]
+    first_times: NDArray[np.uint32]  # Unix seconds.
     log_counts: NDArray[np.float64]  # The binary logarithms of TrendCounts.counts at the log cut.
 
 
@@ -109,8 +111,13 @@ def _describe_types(events: EventSet, inputs: AggregateInputs) -> dict[str, Reta
     for index, name in enumerate(events.types.decode_ids()):
         rows = np.flatnonzero(events.entries.types == index)
         if name in inputs.event_weights and len(times := take_elements(events.entries.times, rows)):
-            ages = np.maximum(inputs.events.rule.cut_time_ms - times[times > 0], 0) // 1000
-            median_age, max_age = (int(np.median(ages)), int(ages.max())) if len(ages) else (None, None)
+            known_times = times if times.min() > 0 else times[times > 0]
+            sample = known_times[:: len(known_times) // _MAX_AGE_SAMPLE_SIZE + 1]
+            ages = np.maximum(inputs.events.rule.cut_time_ms - sample, 0) // 1000
+            median_age, max_age = None, None
+            if len(ages):
+                median_age = int(np.median(ages))
+                max_age = max(inputs.events.rule.cut_time_ms - int(known_times.min()), 0) // 1000
             descriptions[name] = RetainedEvents(len(times), median_age, max_age, inputs.median_values.get(name))
     return descriptions
 
@@ -145,9 +152,10 @@ def aggregate_partition(store: Store, inputs: AggregateInputs, partition: int) -
     newest_time = find_newest_time(histories.timestamps, inputs.ranking)
     statistics = compute_item_statistics(histories, newest_time, inputs.ranking, len(items.hashes))
     last_time = int(histories.timestamps.max(initial=0))
-    trend_weights = repeat_rows(compute_trend_weights(np.diff(histories.offsets)), histories.offsets)
-    event_gains.gains[:] *= take_elements(trend_weights, event_gains.pairs)
     trends = count_trends(event_gains, histories, last_time)
+    del event_gains
+    for column in (*statistics[2:], trends.counts):
+        round_weights(column, _TREND_SHIFT if column is trends.counts else SCORE_SHIFT)
     report = _ItemReport(np.diff(items.ids.offsets), items.ids.data, statistics, trends)
     offsets = find_partition_offsets(items.hashes, inputs.partition_count)
     return AggregateResult(
@@ -216,7 +224,7 @@ def _select_trending_items(
 ) -> TrendingItems:
     times = inputs.last_times
     terms.counts[:] *= compute_trend_decay(times.max() - times).repeat(np.diff(report_offsets), 0)
-    first_times, counts = sum_trend_counts(indexes, terms)
+    first_times, counts = sum_trend_counts(indexes, terms, np.ones(len(indexes), np.float32))
     items = _select_top_items(counts[:, _TRENDING_HALF_LIFE_INDEX], TRENDING_ITEM_COUNT, len(times))
     log_counts = np.log2(np.maximum(counts[items], np.finfo(np.float32).tiny))
     elapsed_half_lives = np.divide(inputs.cut_time_ms - times.max(), TREND_HALF_LIVES_MS)

@@ -151,8 +151,7 @@ def _get_shard_boundaries(files: Sequence[ShardFile], shard_count: int) -> NDArr
 def _read_item_counts(store: Store, inputs: CommonInputs, partition: int) -> ItemCounts:
     trends = read_columns(store, inputs.trends[partition], TrendingItems)
     items = trends.items.astype(np.uint32) + np.uint32(inputs.plan.get_first_index(NodeType.ITEM, partition))
-    first_times = (trends.first_times // 1000).astype(np.uint32)
-    return ItemCounts(items, trends.degrees.astype(np.uint32), first_times, trends.log_counts.astype(np.float32))
+    return ItemCounts(items, trends.degrees.astype(np.uint32), trends.first_times, trends.log_counts.astype(np.float32))
 
 
 def write_common_file(store: Store, inputs: CommonInputs, task: int) -> FileReference:

@@ -17,8 +17,8 @@ from coengage.graph.aggregation import Aggregate, Histories, aggregate_events
 from coengage.graph.lists import get_entry_positions, repeat_rows
 from coengage.graph.sampling import truncate_histories
 from coengage.graph.weights import find_trusted_users
-from coengage.model.aggregation import MAX_NEIGHBORS, gather_vectors, scatter_vectors
-from coengage.model.encoder import DIMENSION, normalize_rows
+from coengage.model.aggregation import DIMENSION, MAX_NEIGHBORS, gather_vectors, scatter_vectors
+from coengage.model.encoder import normalize_rows
 from coengage.model.quantizer import assign_user_codes, train_quantizer
 
 MAX_SAMPLE_EVENTS = 3_000_000
