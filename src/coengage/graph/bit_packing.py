@@ -12,23 +12,30 @@ from typing import Any
 import msgspec
 import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import NDArray
 
 from coengage.core.array_file import Arrays
 from coengage.core.rows import Buffer, Rows, compute_offsets
 from coengage.graph.gather import create_zero_column, is_zero_column, omit_zeros
-from coengage.jit.intrinsics import (
-    compile_entry,
-    compile_inline,
-    copy_bytes,
-    load_i64,
-    load_u8,
-    store_i64,
-    store_u8,
+from coengage.jit.arrays import as_bytes, as_uint16, as_uint32, get_array_address
+from coengage.jit.columns import allocate_struct
+from coengage.jit.intrinsics import compile_entry, compile_inline, copy_bytes, load_i64, load_u8, store_i64, store_u8
+from coengage.jit.lane_loads import load_word_lanes, permute_lanes
+from coengage.jit.types import Array, Struct, UInt32
+from coengage.jit.vectors import (
+    LANE_COUNT,
+    VECTOR_SIZE,
+    fill_lanes,
+    limit_lanes,
+    load_halves,
+    load_vector,
+    number_lanes,
+    replace_lanes,
+    store_vector,
 )
 
 _BLOCK_LENGTH = 128
-_WORD_SIZE = 8  # Loads and stores move whole words, so every buffer ends with this much padding.
+_WORD_SIZE = 8  # Loads move whole words, so packed blocks end with this much padding.
 _MAX_UNALIGNED_WIDTH = 56
 # A block's header: its minimum as a word, then a byte each for the bit width, the shift and the delta flag.
 _WIDTH, _SHIFT, _IS_DELTA, _HEADER_SIZE = range(_WORD_SIZE, _WORD_SIZE + 4)
@@ -36,28 +43,49 @@ _ENCODER = msgspec.msgpack.Encoder()
 _DECODER = msgspec.msgpack.Decoder(dict[str, tuple[str, tuple[int, ...], memoryview]])  # dtype, shape, blocks
 
 
-@compile_inline
-def _load_block(address: int, count: int, size: int, raw: NDArray[np.int64], elements: NDArray[np.int64]) -> None:
-    """Widen `count` elements into `elements[1:]`. The copy to `raw` lets the loops be vectorized."""
-    copy_bytes(np.int64(raw.ctypes.data), address, count * size)
-    if size == 1:
-        _widen_elements(raw.view(np.uint8), count, elements)
-    elif size == 2:
-        _widen_elements(raw.view(np.uint16), count, elements)
-    elif size == 4:
-        _widen_elements(raw.view(np.uint32), count, elements)
-    else:
-        _widen_elements(raw, count, elements)
+class _Scratch(Struct):
+    elements: Array[int]  # The previous element, then those of the block.
+    values: Array[int]
+    words: Array[UInt32]
+
+
+class _Slice(Struct):
+    start: int  # An address.
+    end: int
+    element_size: int
 
 
 @compile_inline
-def _widen_elements(source: NDArray[Any], count: int, elements: NDArray[np.int64]) -> None:
+def _convert_elements(source: Any, target: Any, count: int) -> None:
     for index in range(count):
-        elements[index + 1] = source[index]
+        target[index] = source[index]
 
 
 @compile_inline
-def _measure_block(elements: NDArray[np.int64], count: int, delta_mask: int) -> tuple[int, int, int]:
+def _load_block(address: int, count: int, size: int, raw: Array[int], elements: Array[int]) -> None:
+    """Widen `count` elements. The copy to `raw` lets the loops be vectorized."""
+    copy_bytes(get_array_address(elements if size == 8 else raw), address, count * size)
+    if size == 1:
+        _convert_elements(as_bytes(raw), elements, count)
+    elif size == 2:
+        _convert_elements(as_uint16(raw), elements, count)
+    elif size == 4:
+        _convert_elements(as_uint32(raw), elements, count)
+
+
+@compile_inline
+def _store_block(address: int, count: int, size: int, raw: Array[int], elements: Array[int]) -> None:
+    if size == 1:
+        _convert_elements(elements, as_bytes(raw), count)
+    elif size == 2:
+        _convert_elements(elements, as_uint16(raw), count)
+    elif size == 4:
+        _convert_elements(elements, as_uint32(raw), count)
+    copy_bytes(address, get_array_address(elements if size == 8 else raw), count * size)
+
+
+@compile_inline
+def _measure_block(elements: Array[int], count: int, delta_mask: int) -> tuple[int, int, int]:
     """Return the bit width, shift and minimum of a block's values (`delta_mask` 0) or deltas (-1)."""
     first = minimum = maximum = elements[1] - (elements[0] & delta_mask)
     differing_bits = 0
@@ -72,16 +100,35 @@ def _measure_block(elements: NDArray[np.int64], count: int, delta_mask: int) -> 
 
 
 @compile_inline
-def _store_bits(position: int, values: NDArray[np.int64], count: int, width: int) -> None:
-    """Store the low `width` bits of each of `values`. Neighbors are joined first, since the last loop is serial."""
-    while count > 1 and 2 * width <= _MAX_UNALIGNED_WIDTH:
-        values[count] = 0
+def _shift_left(vector: Any, shifts: Any) -> Any:
+    """Shifts of 32 or more give 0."""
+    return vector * replace_lanes(fill_lanes(-1 << 31) >> 31 - limit_lanes(shifts, 31), shifts >= 32, 0)
+
+
+@compile_inline
+def _store_narrow_bits(position: int, words: Array[UInt32], count: int, width: int) -> None:
+    """Neighbors are joined until each stored word has bits of at most three values. A vector follows the block."""
+    store_vector(words, count, fill_lanes(0))
+    while width <= 16:
         count = count + 1 >> 1
-        for index in range(count):
-            values[_BLOCK_LENGTH + 1 + index] = values[2 * index] | values[2 * index + 1] << width
-        for index in range(count):
-            values[index] = values[_BLOCK_LENGTH + 1 + index]
+        for index in range(0, count, LANE_COUNT):
+            even, odd = load_halves(words, 2 * index)
+            store_vector(words, index, even + odd * (1 << width))
+        store_vector(words, count, fill_lanes(0))
         width *= 2
+    firsts = limit_lanes(number_lanes(0) * (32 * (1 << 16) // width + 1) >> 16, LANE_COUNT - 1)
+    shifts = number_lanes(0) * 32 - firsts * width & 31
+    for index in range(0, count, LANE_COUNT):
+        values = load_vector(words, index)
+        bits = (permute_lanes(values, firsts) >> shifts) + _shift_left(
+            permute_lanes(values, firsts + 1), width - shifts
+        )
+        store_vector(words, index, bits + _shift_left(permute_lanes(values, firsts + 2), 2 * width - shifts))
+        copy_bytes(position + (index * width >> 3), get_array_address(words[index:]), VECTOR_SIZE)
+
+
+@compile_inline
+def _store_wide_bits(position: int, values: Array[int], count: int, width: int) -> None:
     word = bit_count = 0
     for index in range(count):
         word |= values[index] << bit_count
@@ -92,21 +139,13 @@ def _store_bits(position: int, values: NDArray[np.int64], count: int, width: int
 
 
 @compile_entry
-def _pack_blocks(
-    sources: NDArray[np.int64],
-    target: int,
-    offsets: NDArray[np.int64],
-    elements: NDArray[np.int64],
-    values: NDArray[np.int64],
-) -> None:
-    """The last two arrays are scratch space. `elements` holds the previous element, then those of the block."""
-    position = target
+def _pack_blocks(sources: Array[_Slice], target: int, offsets: Array[int], scratch: _Scratch) -> None:
+    position, elements, values = target, scratch.elements, scratch.values
     for source in range(len(sources)):
-        first_address, end_address, size = sources[source]
-        elements[0] = 0
-        for start in range(first_address, end_address, _BLOCK_LENGTH * size):
-            count = min((end_address - start) >> trailing_zeros(size), _BLOCK_LENGTH)
-            _load_block(start, count, size, values, elements)
+        end, size, elements[0] = sources[source].end, sources[source].element_size, 0
+        for start in range(sources[source].start, end, _BLOCK_LENGTH * size):
+            count = min((end - start) >> trailing_zeros(size), _BLOCK_LENGTH)
+            _load_block(start, count, size, values, elements[1:])
             width, shift, minimum, delta_mask = 65, 0, 0, 0
             for mask in range(-1, 1):
                 candidate = _measure_block(elements, count, mask)
@@ -117,34 +156,63 @@ def _pack_blocks(
             store_u8(position + _SHIFT, shift)
             store_u8(position + _IS_DELTA, -delta_mask)
             position += _HEADER_SIZE
-            if width:
+            if width > 32:
                 for index in range(count):
                     values[index] = elements[index + 1] - (elements[index] & delta_mask) - minimum >> shift
-                _store_bits(position, values, count, width)
+                _store_wide_bits(position, values, count, width)
+            elif width:
+                words = scratch.words
+                for index in range(count):
+                    words[index] = elements[index + 1] - (elements[index] & delta_mask) - minimum >> shift
+                _store_narrow_bits(position, words, count, width)
             position, elements[0] = position + (count * width + 7 >> 3), elements[count]
         offsets[source + 1] = position - target
     store_i64(position, 0)
 
 
+@compile_inline
+def _load_narrow_bits(position: int, words: Array[UInt32], count: int, width: int) -> None:
+    firsts, shifts = number_lanes(0) * width >> 5, number_lanes(0) * width & 31
+    for index in range(0, count, LANE_COUNT):
+        word_count = min((count - index) * width + 31 >> 5, LANE_COUNT)
+        bits = load_word_lanes(position + (index * width >> 3), (1 << word_count) - 1)
+        values = (permute_lanes(bits, firsts) >> shifts) + _shift_left(permute_lanes(bits, firsts + 1), 32 - shifts)
+        store_vector(words, index, values & (1 << width) - 1)
+
+
 @compile_entry
-def _unpack_blocks(targets: NDArray[np.int64], positions: NDArray[np.int64]) -> None:
+def _unpack_blocks(targets: Array[_Slice], positions: Array[int], scratch: _Scratch) -> None:
     """Each of `positions` is the address of the blocks of as many consecutive `targets`, and advances past them."""
+    elements, words = scratch.elements, scratch.words
     for target in range(len(targets)):
-        first_address, end_address, size = targets[target]
-        stream = target * len(positions) // len(targets)
-        position = positions[stream]
-        element = 0
-        for start in range(first_address, end_address, _BLOCK_LENGTH * size):
+        end, size, stream = targets[target].end, targets[target].element_size, target * len(positions) // len(targets)
+        position, previous = positions[stream], 0
+        for start in range(targets[target].start, end, _BLOCK_LENGTH * size):
+            count, is_delta = min((end - start) >> trailing_zeros(size), _BLOCK_LENGTH), load_u8(position + _IS_DELTA)
             minimum, width, shift = load_i64(position), load_u8(position + _WIDTH), load_u8(position + _SHIFT)
-            mask, delta_mask = -1 if width == 64 else (1 << width) - 1, -load_u8(position + _IS_DELTA)
-            bit = 8 * _HEADER_SIZE
-            for address in range(start, min(start + _BLOCK_LENGTH * size, end_address), size):
-                value = load_i64(position + (bit >> 3)) >> (bit & 7) & mask
-                element = (value << shift) + minimum + (element & delta_mask)
-                store_i64(address, element)
-                bit += width
-            position += bit + 7 >> 3
+            position, mask = position + _HEADER_SIZE, -1 if width == 64 else (1 << width) - 1
+            if width <= 32:
+                _load_narrow_bits(position, words, count, width)
+                for index in range(count):
+                    elements[index] = (words[index] << shift) + minimum
+            else:
+                bit = 0
+                for index in range(count):
+                    elements[index] = ((load_i64(position + (bit >> 3)) >> (bit & 7) & mask) << shift) + minimum
+                    bit += width
+            for index in range(count * is_delta):
+                elements[index] = previous = previous + elements[index]
+            _store_block(start, count, size, scratch.values, elements)
+            position, previous = position + (count * width + 7 >> 3), elements[count - 1]
         positions[stream] = position
+
+
+def _convert_slices(slices: NDArray[np.int64]) -> Array[_Slice]:
+    return Array(_Slice, np.ascontiguousarray(slices, np.int64).reshape(-1).view(np.uint8))
+
+
+def _fill_targets(targets: NDArray[np.int64], positions: NDArray[np.int64]) -> None:
+    _unpack_blocks(_convert_slices(targets), Array(int, positions), allocate_struct(_Scratch, 2 * _BLOCK_LENGTH))
 
 
 def _describe_memory(array: NDArray[Any]) -> tuple[int, int, int]:
@@ -166,14 +234,11 @@ def _describe_lengths(lengths: NDArray[np.int64]) -> NDArray[np.int64]:
 def _pack_sources(sources: NDArray[np.int64]) -> Rows:
     """Return the blocks of each source. The data ends with padding."""
     byte_counts = sources[:, 1] - sources[:, 0]
-    max_size = byte_counts.sum() + (byte_counts.sum() // _BLOCK_LENGTH + len(sources)) * _HEADER_SIZE + 2 * _WORD_SIZE
+    max_size = byte_counts.sum() + (byte_counts.sum() // _BLOCK_LENGTH + len(sources)) * _HEADER_SIZE + 2 * VECTOR_SIZE
     packed = Rows(np.zeros(len(sources) + 1, np.int64), np.empty(max_size, np.uint8))
-    _pack_blocks(sources, packed.data.ctypes.data, packed.offsets, *np.empty((2, 2 * _BLOCK_LENGTH), np.int64))
+    scratch = allocate_struct(_Scratch, 2 * _BLOCK_LENGTH)
+    _pack_blocks(_convert_slices(sources), packed.data.ctypes.data, Array(int, packed.offsets), scratch)
     return packed
-
-
-def _allocate_padded(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
-    return np.empty(math.prod(shape) + _WORD_SIZE, dtype)[:-_WORD_SIZE].reshape(shape)
 
 
 def pack_slices(arrays: Sequence[NDArray[Any]], offsets: NDArray[np.int64]) -> Rows:
@@ -190,13 +255,13 @@ def unpack_slices(rows: Rows, templates: Sequence[NDArray[Any]]) -> tuple[list[N
     """Concatenate rows of `pack_slices` into arrays like `templates`. Also return the offsets in the first array."""
     data, is_used = np.append(rows.data, np.zeros(_WORD_SIZE, np.uint8)), np.diff(rows.offsets) > 0
     positions = data.ctypes.data + rows.offsets[:-1][is_used]
-    lengths = _allocate_padded((len(positions), len(templates)), np.int64)
-    _unpack_blocks(_describe_lengths(lengths).reshape(-1, 3), positions)
+    lengths = np.empty((len(positions), len(templates)), np.int64)
+    _fill_targets(_describe_lengths(lengths), positions)
     offsets = np.zeros((len(positions) + 1, len(templates)), np.int64)
     np.cumsum(lengths, axis=0, out=offsets[1:])
     shapes = zip(offsets[-1].tolist(), templates, strict=True)
-    arrays = [_allocate_padded((length, *template.shape[1:]), template.dtype) for length, template in shapes]
-    _unpack_blocks(_describe_slices(arrays, offsets).reshape(-1, 3), positions)
+    arrays = [np.empty((length, *template.shape[1:]), template.dtype) for length, template in shapes]
+    _fill_targets(_describe_slices(arrays, offsets), positions)
     return arrays, offsets[compute_offsets(is_used), 0]
 
 
@@ -232,8 +297,8 @@ def unpack_arrays(rows: Rows, optional_names: Collection[str] = ()) -> list[dict
             if name in optional_names and len(data) == _get_zero_size(shape[0]) and not data[:-_WORD_SIZE].any():
                 group[name] = create_zero_column(shape[0], dtype)
                 continue
-            group[name] = _allocate_padded(shape, dtype)
+            group[name] = np.empty(shape, dtype)
             targets.append(_describe_memory(group[name]))
             positions.append(data.ctypes.data)
-    _unpack_blocks(np.array(targets, np.int64).reshape(-1, 3), np.array(positions, np.int64))
+    _fill_targets(np.array(targets, np.int64), np.array(positions, np.int64))
     return groups

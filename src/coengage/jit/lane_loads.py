@@ -1,4 +1,4 @@
-"""Loads of a vector's selected lanes from an address. The memory of the other lanes need not be readable."""
+"""Loads of a vector's selected lanes from an address, and permutations of its lanes."""
 
 from functools import partial
 from typing import Any
@@ -8,7 +8,7 @@ from numba import types
 from numba.core import cgutils
 
 from coengage.jit.intrinsics import define_intrinsic
-from coengage.jit.vectors import LANE_COUNT, VECTOR, expand_mask
+from coengage.jit.vectors import LANE_COUNT, VECTOR, expand_mask, has_cpu_feature
 
 _INT32 = ir.IntType(32)
 
@@ -23,6 +23,19 @@ def _emit_load(bit_count: int, builder: Any, address: Any, mask: Any) -> Any:
     return builder.zext(vector, ir.VectorType(_INT32, LANE_COUNT))
 
 
-# Both take an address and a bit mask. The other lanes are 0.
+def _emit_permutation(builder: Any, vector: Any, indexes: Any) -> Any:
+    if has_cpu_feature("avx512f"):
+        function_type, name = ir.FunctionType(vector.type, [vector.type] * 2), "llvm.x86.avx512.permvar.si.512"
+        return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), [vector, indexes])
+    result, indexes = vector, builder.and_(indexes, indexes.type([LANE_COUNT - 1] * LANE_COUNT))
+    for lane in map(_INT32, range(LANE_COUNT)):
+        value = builder.extract_element(vector, builder.extract_element(indexes, lane))
+        result = builder.insert_element(result, value, lane)
+    return result
+
+
+# permute_lanes(vector, indexes) returns `vector[indexes % LANE_COUNT]`.
+permute_lanes = define_intrinsic(VECTOR(VECTOR, VECTOR), _emit_permutation)
+# Both take an address and a bit mask. The other lanes are 0, and their memory need not be readable.
 load_byte_lanes = define_intrinsic(VECTOR(types.int64, types.int64), partial(_emit_load, 8))
 load_word_lanes = define_intrinsic(VECTOR(types.int64, types.int64), partial(_emit_load, 32))
