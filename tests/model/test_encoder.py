@@ -118,7 +118,7 @@ def test_propagation_matches_dense_reference(seed):
     lists, table = generate_lists(generator, 40, 30), generator.standard_normal((30, DIMENSION), np.float32)
     matrix = to_dense(lists, 30)
     embeddings = normalize_vectors(matrix @ table)
-    whitened = embeddings @ np.linalg.inv(sqrtm(embeddings.T @ embeddings + np.eye(5)))
+    whitened = embeddings @ np.linalg.inv(sqrtm(embeddings.T @ embeddings + np.eye(DIMENSION)))
     np.testing.assert_allclose(propagate_table(lists, table), normalize_vectors(matrix.T @ whitened), atol=1e-3)
 
 

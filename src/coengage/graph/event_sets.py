@@ -49,7 +49,7 @@ class EntryArrays(Struct):
 
 
 def convert_entries(entries: Entries) -> EntryArrays:
-    return create_struct(EntryArrays, *entries[:4], *map(omit_zeros, entries[4:]))
+    return create_struct(EntryArrays, *entries[:4], *(omit_zeros(column) for column in entries[4:]))
 
 
 class EventSet(NamedTuple):
@@ -77,7 +77,7 @@ def hash_values(first: int, second: int) -> int:
 def _compute_tie_keys(events: EventSet) -> NDArray[np.uint64]:
     """Return the keys that put a user's items of equal time in pseudorandom order."""
     hashes = (take_elements(ids.hashes, column) for ids, column in zip(events[:2], events.entries[:2], strict=True))
-    return hash_columns(0, *hashes) >> _TIE_SHIFT << 32 | events.entries.items
+    return hash_columns(0, *hashes) >> np.uint64(_TIE_SHIFT) << np.uint64(32) | events.entries.items
 
 
 def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
@@ -183,10 +183,9 @@ def merge_sets(stored: Sequence[EventSet], new: EventSet) -> EventSet:
     rows = np.empty(len(events.entries.users), np.uint32)
     if len(new.entries.users) in (0, len(rows)):
         return events
-    hashes = (Array[int](int, ids.hashes.view(np.int64)) for ids in events[:2])
-    count = _merge_rows(
-        convert_entries(events.entries), len(rows) - len(new.entries.users), *hashes, Array(UInt32, rows)
-    )
+    user_hashes, item_hashes = (Array[int](int, ids.hashes.view(np.int64)) for ids in events[:2])
+    middle = len(rows) - len(new.entries.users)
+    count = _merge_rows(convert_entries(events.entries), middle, user_hashes, item_hashes, Array(UInt32, rows))
     return events._replace(entries=take_columns(events.entries, rows[:count]))
 
 

@@ -123,9 +123,9 @@ def _count_levels(
 
 def count_levels(events: EventSet, levels: NDArray[np.uint16], is_counted: NDArray[np.bool_]) -> NDArray[np.int64]:
     """Return the number of counted events by level, and the summed lengths of their user and item IDs."""
-    sizes = (Array.convert(UInt16, np.diff(vocabulary.ids.offsets)) for vocabulary in events[:2])
+    user_sizes, item_sizes = (Array.convert(UInt16, np.diff(vocabulary.ids.offsets)) for vocabulary in events[:2])
     totals, entries = np.zeros((2, MAX_LEVEL + 1), np.int64), convert_entries(events.entries)
-    _count_levels(entries, Array(UInt16, levels), Array(bool, is_counted), *sizes, Array(int, totals))
+    _count_levels(entries, Array(UInt16, levels), Array(bool, is_counted), user_sizes, item_sizes, Array(int, totals))
     return totals
 
 

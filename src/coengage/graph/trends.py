@@ -56,8 +56,10 @@ def sum_trend_counts(items: NDArray[np.uint32], terms: TrendCounts, weights: NDA
     item_count = int(items.max(initial=0)) + bool(len(items))
     sums = TrendCounts(np.full(item_count, NO_TIME, np.uint32), np.zeros((item_count, _SCALE_COUNT), np.float32))
     _add_terms(
-        *(Array.convert(UInt32, column) for column in (items, terms.first_times)),
-        *(Array.convert(Float32, column) for column in (weights, terms.counts.T)),
+        Array.convert(UInt32, items),
+        Array.convert(UInt32, terms.first_times),
+        Array.convert(Float32, weights),
+        Array.convert(Float32, terms.counts.T),
         Array(UInt32, sums.first_times),
         Array(Float32, sums.counts),
     )
