@@ -16,6 +16,7 @@ from coengage.graph.selection import ListArrays, select_top
 from coengage.graph.sorting import sort_lexically
 from coengage.graph.weights import compute_proximity, compute_user_join_factor, sharpen_edges
 from coengage.graph.windows import TIE_BITS, count_windows
+from coengage.jit.arrays import prefetch_element
 from coengage.jit.columns import allocate_struct, create_struct, list_columns
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Array, Float32, Struct, UInt16, UInt32
@@ -60,6 +61,13 @@ def _distribute_engagements(
     engager_count = reference_count = 0
     for position in range(len(order)):
         row = order[position]
+        # Each sender's rows are read in order, but there are too many senders for the hardware.
+        for column in engagements.items, engagements.users, engagements.user_degrees, engagements.time_positions:
+            prefetch_element(column, row + 16)
+        for wide_column in engagements.window_keys, engagements.segments:
+            prefetch_element(wide_column, row + 16)
+        for weight_column in engagements.weights, engagements.probabilities:
+            prefetch_element(weight_column, row + 16)
         degree, weight, probability = (
             engagements.user_degrees[row],
             engagements.weights[row],

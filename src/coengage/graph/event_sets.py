@@ -10,7 +10,15 @@ from numpy.typing import NDArray
 from coengage.core.ids import mix_bits
 from coengage.events.checksum import get_initial_hash, hash_columns
 from coengage.events.values import encode_values
-from coengage.graph.gather import concatenate_elements, create_zero_column, omit_zeros, take_columns, take_elements
+from coengage.graph.gather import (
+    concatenate_elements,
+    create_zero_column,
+    find_ranges,
+    omit_zeros,
+    take_columns,
+    take_elements,
+    take_ranges,
+)
 from coengage.graph.sorting import mark_run_starts, sort_lexically
 from coengage.graph.vocabularies import Vocabulary, encode_ids, merge_vocabularies, select_used_ids
 from coengage.jit.columns import create_struct
@@ -62,10 +70,12 @@ class EventSet(NamedTuple):
         """Keep the vocabularies, which may then have unused IDs."""
         if isinstance(selection, slice):
             return self._replace(entries=Entries._make(column[selection] for column in self.entries))
-        if selection.dtype == np.bool_ and selection.all():
-            return self
-        rows = np.flatnonzero(selection) if selection.dtype == np.bool_ else cast(NDArray[np.int64], selection)
-        return self._replace(entries=take_columns(self.entries, rows))
+        if selection.dtype != np.bool_:
+            return self._replace(entries=take_columns(self.entries, cast(NDArray[np.int64], selection)))
+        return self if selection.all() else self.select_ranges(*find_ranges(cast(NDArray[np.bool_], selection)))
+
+    def select_ranges(self, starts: NDArray[np.int64], ends: NDArray[np.int64]) -> "EventSet":
+        return self._replace(entries=Entries._make(take_ranges(column, starts, ends) for column in self.entries))
 
 
 @compile_inline
@@ -153,40 +163,45 @@ def _get_tie_key(
 
 @compile_entry
 def _merge_rows(
-    entries: EntryArrays, middle: int, user_hashes: Array[int], item_hashes: Array[int], rows: Array[UInt32]
-) -> int:
-    """Merge the sorted rows before and after `middle`, with the latest copy of each event. Return their count."""
+    entries: EntryArrays, middle: int, user_hashes: Array[int], item_hashes: Array[int], ranges: Array[int]
+) -> None:
+    """Merge the sorted rows before and after `middle`, with the latest copy of each event.
+
+    For each row from `middle` on, `ranges` receives the start and end of the rows before it, and its own.
+    """
     users, times, epochs, values = entries.users, entries.times, entries.epochs, entries.values
-    left = count = 0
+    left = 0
     for right in range(middle, len(users)):
-        row, user, time = right, users[right], times[right]
-        while left < middle and (users[left] < user or (users[left] == user and times[left] >= time)):
-            if users[left] == user and times[left] == time:
+        row, user, time, start, is_copy = right, users[right], times[right], left, False
+        while left < middle and users[left] < user:
+            left += 1
+        while left < middle and users[left] == user and times[left] >= time:
+            if times[left] == time:
                 left_key = _get_tie_key(entries, left, user_hashes, item_hashes)
                 right_key = _get_tie_key(entries, right, user_hashes, item_hashes)
-                if left_key == right_key:
-                    left_copy = get_optional(epochs, left), get_optional(values, left)
-                    row = left if left_copy > (get_optional(epochs, right), get_optional(values, right)) else right
-                    left += 1
                 if left_key >= right_key:
+                    is_copy = left_key == right_key
                     break
-            rows[count], left, count = left, left + 1, count + 1
-        rows[count], count = row, count + 1
-    for row in range(left, middle):
-        rows[count], count = row, count + 1
-    return count
+            left += 1
+        if is_copy and (get_optional(epochs, left), get_optional(values, left)) > (
+            get_optional(epochs, right),
+            get_optional(values, right),
+        ):
+            row = left
+        output = ranges[4 * (right - middle) :]
+        output[0], output[1], output[2], output[3], left = start, left, row, row + 1, left + is_copy
+    ranges[len(ranges) - 2], ranges[len(ranges) - 1] = left, middle
 
 
 def merge_sets(stored: Sequence[EventSet], new: EventSet) -> EventSet:
     """Return the union. The users of each of `stored` precede those of the next."""
-    events = concatenate_sets([concatenate_sets(stored), new]) if stored else new
-    rows = np.empty(len(events.entries.users), np.uint32)
-    if len(new.entries.users) in (0, len(rows)):
+    events, new_count = concatenate_sets([concatenate_sets(stored), new]) if stored else new, len(new.entries.users)
+    if not (middle := len(events.entries.users) - new_count) or not new_count:
         return events
     user_hashes, item_hashes = (Array[int](int, ids.hashes.view(np.int64)) for ids in events[:2])
-    middle = len(rows) - len(new.entries.users)
-    count = _merge_rows(convert_entries(events.entries), middle, user_hashes, item_hashes, Array(UInt32, rows))
-    return events._replace(entries=take_columns(events.entries, rows[:count]))
+    ranges = np.empty((2 * new_count + 1, 2), np.int64)
+    _merge_rows(convert_entries(events.entries), middle, user_hashes, item_hashes, Array(int, ranges))
+    return events.select_ranges(*ranges.T)
 
 
 def remove_unused_ids(events: EventSet) -> EventSet:

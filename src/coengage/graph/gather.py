@@ -6,6 +6,8 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from coengage.core.row_gather import copy_rows
+from coengage.core.row_ranges import RowRanges
 from coengage.graph.sorting import PREFETCH_DISTANCE, Integers
 from coengage.jit.intrinsics import compile_entry, prefetch
 
@@ -58,6 +60,20 @@ def take_elements(values: NDArray[Any], indexes: Integers) -> NDArray[Any]:
     if not _take_elements(_view_as_unsigned(values), _view_as_unsigned(indexes), _view_as_unsigned(output)):
         raise IndexError(f"indexes from {indexes.min()} to {indexes.max()} exceed values of length {len(values)}")
     return output
+
+
+def take_ranges(values: NDArray[Any], starts: NDArray[np.int64], ends: NDArray[np.int64]) -> NDArray[Any]:
+    """Concatenate `values[start:end]` for all ranges, which are not checked. Long ranges are faster than indexes."""
+    if is_zero_column(values):
+        return create_zero_column(int(ends.sum() - starts.sum()), values.dtype)
+    values = np.ascontiguousarray(values)
+    ranges = RowRanges(values.ctypes.data + values.itemsize * starts, values.itemsize * (ends - starts), values)
+    return copy_rows(ranges).data.view(values.dtype)
+
+
+def find_ranges(is_selected: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Return the starts and the ends of the runs of selected elements."""
+    return np.flatnonzero(np.diff(is_selected, prepend=False, append=False)).reshape(-1, 2).T
 
 
 def take_columns(columns: Columns, indexes: Integers) -> Columns:

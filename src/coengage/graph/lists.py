@@ -86,6 +86,8 @@ def truncate_rows(lists: NeighborLists, max_lengths: Integers | int) -> Neighbor
 
 
 def concatenate_lists(parts: Sequence[NeighborLists]) -> NeighborLists:
+    if len(parts) == 1:
+        return parts[0]
     return NeighborLists(
         compute_offsets(np.concatenate([np.diff(part.offsets) for part in parts])),
         np.concatenate([part.indexes for part in parts]),

@@ -5,6 +5,8 @@ sum bounds the sums of its columns, and only the terms of heavy buckets enter th
 See journal/decisions/build/pruned-product.md.
 """
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,19 +23,21 @@ from coengage.graph.selection import (
     pad_weights,
     round_up_to_power_of_two,
 )
-from coengage.jit.arrays import as_bytes, as_int32, copy_elements, fill_array
+from coengage.jit.arrays import as_bytes, as_uint16, copy_elements, fill_array
 from coengage.jit.columns import allocate_struct, create_struct
 from coengage.jit.float_lanes import OCTAVE, divide_lanes, fill_floats, multiply_add, multiply_lanes_add, raise_two
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, load_u8, prefetch, to_int64
-from coengage.jit.lane_loads import load_byte_lanes, load_word_lanes
+from coengage.jit.lane_compression import store_lanes
+from coengage.jit.lane_loads import load_byte_lanes, load_word_lanes, look_up_lanes
 from coengage.jit.types import Array, Float32, Struct, UInt16, UInt32
-from coengage.jit.vectors import LANE_COUNT, fill_lanes, load_vector, store_vector
+from coengage.jit.vectors import LANE_COUNT, count_lanes, fill_lanes, load_vector, order_vectors, store_vector
 
 _PREFETCH_DISTANCE, _TRANSLATION_BATCH_SIZE = 6, 128  # In rows.
+_PREFETCH_END = _PREFETCH_DISTANCE + _TRANSLATION_BATCH_SIZE
 _MIN_TERMS_PER_KEPT_COLUMN = 6  # A source with fewer terms is not pruned.
 _BUCKETS_PER_KEPT_COLUMN = 2  # That must reach the first threshold.
-_BUCKETS_PER_TERM = 1
-_CACHED_BUCKET_COUNT = 1 << 15  # Beyond this count, a source has fewer buckets per term.
+_MAX_BOUND_COUNT = 4096  # Their bitmap has 8 vectors.
+_CACHED_BUCKET_COUNT = 1 << 15  # Beyond this count, a source has fewer buckets than terms.
 _BATCH_SIZE = 1024  # A source that is not pruned decodes about this many terms at a time.
 _SLOTS_PER_TERM, _MIN_SLOT_COUNT = 8, 4096  # The smallest table fits in the L1 cache.
 
@@ -63,6 +67,7 @@ class _Terms(Struct):
     columns: Array[UInt32]
     values: Array[Float32]
     first_values: Array[Float32]  # Replace `values` in a column's first term.
+    bitmap: Array[UInt32]  # Scratch space.
 
 
 class _Sums(Struct):
@@ -77,57 +82,67 @@ class _Sums(Struct):
 
 
 @compile_inline
-def _decode_row(block: Block, reference: int, proximity: Array[Float32], terms: _Terms, start: int) -> int:
-    """Write the terms of `reference` from `start` on, and return their end."""
-    columns, values, first_values = terms.columns, terms.values, terms.first_values
-    address, byte_count = block.addresses[reference] + 1, block.sizes[reference] - 1
-    index_bits, time_bits = load_u8(address - 1), int(len(proximity) > 0)
-    size, max_code, codes_per_octave = get_entry_format(index_bits, time_bits)
-    count = byte_count // MIN_ENTRY_BYTES if size == MIN_ENTRY_BYTES else byte_count // (MIN_ENTRY_BYTES + 1)
-    code_step, zeros = np.int32(np.float32(-OCTAVE) / np.float32(codes_per_octave)), fill_lanes(0)
-    first_weight = block.weights[reference]
-    repeat_weight = block.repeat_weights[reference] if len(block.repeat_weights) else first_weight
-    prior_weight = block.prior_weights[reference] if len(block.prior_weights) else np.float32(0)
-    distance = len(proximity) // 2 - block.time_positions[reference] if time_bits else 0
-    for entry in range(0, count, LANE_COUNT):
-        lanes, term = (1 << min(count - entry, LANE_COUNT)) - 1, start + entry
-        words = load_word_lanes(address + byte_count - MIN_ENTRY_BYTES * (count - entry), lanes)
-        high_bits = words >> 1 >> index_bits - 1
-        if size > MIN_ENTRY_BYTES:
-            high_bits = high_bits + load_byte_lanes(address + entry, lanes) * (1 << 32 - index_bits)
-        weights = raise_two((high_bits >> time_bits & max_code) * code_step)
-        if time_bits:
-            steps = (high_bits & 1) == 1
-            if steps | 1 == lanes:
-                factors = load_vector(proximity, min(max(distance + (steps & 1), 0), len(proximity) - LANE_COUNT))
-                distance += (steps & 1) + LANE_COUNT - 1
-            else:
-                for lane in range(LANE_COUNT):
-                    distance += steps >> lane & 1
-                    values[term + lane] = proximity[min(max(distance, 0), len(proximity) - 1)]
-                factors = load_vector(values, term)
-            weights = multiply_lanes_add(weights, factors, zeros)
-        priors = divide_lanes(fill_floats(prior_weight), weights) if prior_weight else zeros
-        store_vector(columns, term, words & (1 << index_bits) - 1)
-        store_vector(values, term, multiply_add(weights, repeat_weight, zeros))
-        store_vector(first_values, term, multiply_add(weights, first_weight, priors))
-    return start + count
+def _prefetch_rows(addresses: Array[int], sizes: Array[int], reference: int) -> None:
+    if reference % _TRANSLATION_BATCH_SIZE == 0:  # TLB misses overlap only in a loop that does little else.
+        for index in range(min(reference + _PREFETCH_DISTANCE, len(sizes)), min(reference + _PREFETCH_END, len(sizes))):
+            prefetch(addresses[index])
+    next_reference = min(reference + _PREFETCH_DISTANCE, len(sizes) - 1)
+    for line in range(1, 5):
+        prefetch(addresses[next_reference] + min(64 * line, sizes[next_reference] - 1))
+
+
+@compile_inline
+def _load_proximity(proximity: Array[Float32], distance: int, steps: int, lanes: int, scratch: Array[Float32]) -> Any:
+    """Return the factors of the `lanes` that follow `distance`. `steps` marks those whose time differs."""
+    if steps | 1 == lanes:
+        return load_vector(proximity, min(max(distance + (steps & 1), 0), len(proximity) - LANE_COUNT))
+    for lane in range(LANE_COUNT):
+        distance += steps >> lane & 1
+        scratch[lane] = proximity[min(max(distance, 0), len(proximity) - 1)]
+    return load_vector(scratch, 0)
 
 
 @compile_helper
 def _decode_rows(
     block: Block, reference: int, end: int, proximity: Array[Float32], terms: _Terms, count: int, min_count: int
 ) -> tuple[int, int]:
-    """Append terms until their `count` reaches `min_count`. Return the next reference, and the count."""
-    addresses, last = block.addresses, len(block.addresses) - 1
-    while reference < end and count < min_count:
-        if reference % _TRANSLATION_BATCH_SIZE == 0:  # TLB misses overlap only in a loop that does little else.
-            for index in range(_TRANSLATION_BATCH_SIZE):
-                prefetch(addresses[min(reference + _PREFETCH_DISTANCE + index, last)])
-        next_reference = min(reference + _PREFETCH_DISTANCE, last)
-        for line in range(1, 5):
-            prefetch(addresses[next_reference] + min(64 * line, block.sizes[next_reference] - 1))
-        reference, count = reference + 1, _decode_row(block, reference, proximity, terms, count)
+    """Append the terms of rows with one format, until their `count` reaches `min_count`. Return both positions."""
+    addresses, sizes, columns, values, first_values = (
+        block.addresses,
+        block.sizes,
+        terms.columns,
+        terms.values,
+        terms.first_values,
+    )
+    first_weights, repeat_weights, prior_weights = block.weights, block.repeat_weights, block.prior_weights
+    repeat_weights = repeat_weights if len(repeat_weights) else first_weights
+    index_bits, time_bits = load_u8(addresses[reference]), int(len(proximity) > 0)
+    size, max_code, codes_per_octave = get_entry_format(index_bits, time_bits)
+    code_step, zeros = np.int32(np.float32(-OCTAVE) / np.float32(codes_per_octave)), fill_lanes(0)
+    while reference < end and count < min_count and load_u8(addresses[reference]) == index_bits:
+        _prefetch_rows(addresses, sizes, reference)
+        address, byte_count = addresses[reference] + 1, sizes[reference] - 1
+        length = byte_count >> 2 if size == MIN_ENTRY_BYTES else byte_count // (MIN_ENTRY_BYTES + 1)
+        first_weight, repeat_weight = first_weights[reference], repeat_weights[reference]
+        distance = len(proximity) // 2 - block.time_positions[reference] if time_bits else 0
+        for entry in range(0, length, LANE_COUNT):
+            lanes, term = (1 << min(length - entry, LANE_COUNT)) - 1, count + entry
+            words = load_word_lanes(address + byte_count - MIN_ENTRY_BYTES * (length - entry), lanes)
+            high_bits = words >> 1 >> index_bits - 1
+            if size > MIN_ENTRY_BYTES:
+                high_bits = high_bits + load_byte_lanes(address + entry, lanes) * (1 << 32 - index_bits)
+            weights = raise_two((high_bits >> time_bits & max_code) * code_step)
+            if time_bits:
+                steps = (high_bits & 1) == 1
+                weights = multiply_lanes_add(
+                    weights, _load_proximity(proximity, distance, steps, lanes, values[term:]), zeros
+                )
+                distance += count_lanes(steps)
+            priors = divide_lanes(fill_floats(prior_weights[reference]), weights) if len(prior_weights) else zeros
+            store_vector(columns, term, words & (1 << index_bits) - 1)
+            store_vector(values, term, multiply_add(weights, repeat_weight, zeros))
+            store_vector(first_values, term, multiply_add(weights, first_weight, priors))
+        reference, count = reference + 1, count + length
     return reference, count
 
 
@@ -163,32 +178,53 @@ def _add_terms(sums: _Sums, terms: _Terms, term_count: int) -> None:
     sums.count = count
 
 
+@compile_inline
+def _sum_buckets(terms: _Terms, term_count: int, buckets: Array[Float32]) -> Array[Float32]:
+    """Return bounds of the columns' sums, by their low bits."""
+    columns, values, first_values = terms.columns, terms.values, terms.first_values
+    buckets = buckets[: round_up_to_power_of_two(min(term_count, max(_CACHED_BUCKET_COUNT, term_count // 2)))]
+    fill_array(as_bytes(buckets), 0)
+    for term in range(term_count):
+        buckets[columns[term] & len(buckets) - 1] += max(values[term], first_values[term])
+    for block in range(_MAX_BOUND_COUNT, len(buckets), LANE_COUNT):
+        target = block % _MAX_BOUND_COUNT
+        store_vector(buckets, target, order_vectors(load_vector(buckets, target), load_vector(buckets, block))[0])
+    return buckets[:_MAX_BOUND_COUNT]
+
+
+@compile_inline
+def _select_terms(terms: _Terms, term_count: int, bounds: Array[Float32], threshold: int, heavy: _Terms) -> int:
+    """Copy the terms whose bound reaches `threshold`, and return their count."""
+    bitmap, count = as_uint16(heavy.bitmap), 0
+    for block in range(0, len(bounds), LANE_COUNT):
+        bitmap[block // LANE_COUNT] = load_vector(bounds, block) >= threshold << SCORE_SHIFT
+    for block in range(0, term_count, LANE_COUNT):
+        columns = load_vector(terms.columns, block)
+        words = look_up_lanes(heavy.bitmap[: max(len(bounds) >> 5, LANE_COUNT)], (columns & len(bounds) - 1) >> 5)
+        lanes = (words >> (columns & min(len(bounds) - 1, 31)) & 1 == 1) & (
+            1 << min(term_count - block, LANE_COUNT)
+        ) - 1
+        store_lanes(heavy.columns, count, columns, lanes)
+        store_lanes(heavy.values, count, load_vector(terms.values, block), lanes)
+        store_lanes(heavy.first_values, count, load_vector(terms.first_values, block), lanes)
+        count += count_lanes(lanes)
+    return count
+
+
 @compile_helper
 def _add_heavy_terms(
     sums: _Sums, terms: _Terms, term_count: int, heavy: _Terms, buckets: Array[Float32], cap: int, excluded: int
 ) -> None:
     """Add the terms of all columns that can be among the heaviest `cap`."""
-    columns, values, first_values, selected = terms.columns, terms.values, terms.first_values, heavy.columns
-    max_bucket_count = max(_CACHED_BUCKET_COUNT, term_count // 2)
-    buckets = buckets[: round_up_to_power_of_two(min(_BUCKETS_PER_TERM * term_count, max_bucket_count))]
-    bucket_bits, mask, min_bucket_count = as_int32(buckets), len(buckets) - 1, _BUCKETS_PER_KEPT_COLUMN * cap + 1
-    fill_array(as_bytes(buckets), 0)
-    for term in range(term_count):
-        buckets[columns[term] & mask] += max(values[term], first_values[term])
+    bounds, bound_count = _sum_buckets(terms, term_count, buckets), _BUCKETS_PER_KEPT_COLUMN * cap + 1
     while True:  # Until `cap` sums reach the threshold, which no pruned column does.
-        threshold, count = find_threshold(buckets, min_bucket_count, min_bucket_count * 3 // 2)[0], 0
-        for term in range(term_count):
-            selected[count] = term
-            count += bucket_bits[columns[term] & mask] >= threshold << SCORE_SHIFT
-        for index in range(count):
-            term = selected[index]
-            selected[index], heavy.values[index] = columns[term], values[term]
-            heavy.first_values[index] = first_values[term]
+        threshold = find_threshold(bounds, bound_count, bound_count * 3 // 2)[0]
+        count = _select_terms(terms, term_count, bounds, threshold, heavy)
         _clear_sums(sums, count, excluded)
         _add_terms(sums, heavy, count)
         if not threshold or count_heavy_weights(pad_weights(sums.values[1:], sums.count - 1), threshold) >= cap:
             return
-        min_bucket_count *= 2
+        bound_count *= 2
 
 
 @compile_entry
@@ -209,15 +245,18 @@ def _multiply_sources(
         copy_elements(terms.values, addend.weights[start:], count)
         copy_elements(terms.first_values, addend.weights[start:], count)
         reference, end = block.offsets[source], block.offsets[source + 1]
+        is_pruned = sources.is_pruned[source]
         _clear_sums(sums, term_count, excluded)
-        while reference < end or count:
-            min_count = term_count + 1 if sources.is_pruned[source] else _BATCH_SIZE
+        while reference < end:
+            min_count = term_count + 1 if is_pruned else count + _BATCH_SIZE
             reference, count = _decode_rows(block, reference, end, sources.proximity, terms, count, min_count)
-            if sources.is_pruned[source]:
-                _add_heavy_terms(sums, terms, count, heavy, buckets, cap, excluded)
-            else:
+            if reference < end and not is_pruned:
                 _add_terms(sums, terms, count)
-            count = 0
+                count = 0
+        if is_pruned:
+            _add_heavy_terms(sums, terms, count, heavy, buckets, cap, excluded)
+        else:
+            _add_terms(sums, terms, count)
         append_top(output, source, sums.columns[1:], pad_weights(sums.values[1:], sums.count - 1), cap)
 
 
@@ -240,7 +279,7 @@ def multiply_block(
     batch_size = _BATCH_SIZE + sizes.max(initial=0) // MIN_ENTRY_BYTES + addend_lengths.max(initial=0)
     term_capacity = int(max(term_counts.max(initial=0, where=is_pruned), batch_size)) + LANE_COUNT
     terms, heavy = allocate_struct(_Terms, term_capacity), allocate_struct(_Terms, term_capacity)
-    buckets = Array[Float32](Float32, np.empty(2 * _BUCKETS_PER_TERM * term_capacity, np.float32))
+    buckets = Array[Float32](Float32, np.empty(2 * term_capacity, np.float32))
     # A table with a slot for each column has no collisions.
     capacity = int(min(term_counts.max(initial=0), column_count)) + 2 * LANE_COUNT
     slot_count = 1 << min(max(_SLOTS_PER_TERM * capacity, _MIN_SLOT_COUNT), column_count + 1).bit_length()

@@ -18,8 +18,9 @@ from coengage.graph.event_sets import EntryArrays, EventSet, advance_future_time
 from coengage.graph.gather import omit_zeros, take_elements
 from coengage.graph.sorting import PREFETCH_DISTANCE, find_distinct, mark_run_starts, sort_lexically
 from coengage.jit.arrays import prefetch_element
+from coengage.jit.columns import allocate_struct
 from coengage.jit.intrinsics import compile_entry
-from coengage.jit.types import Array, UInt16
+from coengage.jit.types import Array, Struct, UInt16
 
 _HOUR_MS = 3_600_000
 _MIN_RANK = 8  # Keeps a short session whole.
@@ -27,6 +28,7 @@ _PROTECTED_AGE_MS, _PROTECTED_RANK = 24 * _HOUR_MS, 1000  # Events within both h
 _MAX_SKEW_MS = 24 * _HOUR_MS  # Covers wrong time zones. Without a limit, events of a wrong year would always stay.
 # A level is the exponent and 3 mantissa bits of the float32 cost in hours, counted from a cost of 2^-16.
 _LEVEL_SHIFT, _LEVEL_BIAS = 20, (127 - 16) << 3
+_BATCH_SIZE = 512
 
 
 class EventLimit(NamedTuple):
@@ -36,33 +38,42 @@ class EventLimit(NamedTuple):
     share: float = 1.0
 
 
+class _Batch(Struct):
+    ranks: Array[int]
+    lifetimes: Array[float]
+
+
 @compile_entry
 def _compute_levels(
     entries: EntryArrays,
     is_counted: Array[bool],
     cut_time_ms: int,
-    lifetimes: Array[float],
-    ranks: Array[int],
+    type_lifetimes: Array[float],
+    type_states: Array[int],
+    batch: _Batch,
     levels: Array[UInt16],
 ) -> None:
-    """`ranks` has for each type the user, and for each epoch that user's entries of this epoch or a later one."""
+    """`type_states` has for each type the user, and for each epoch that user's entries of this epoch or a later one."""
     users, types, times, epochs = entries.users, entries.types, entries.times, entries.epochs
-    stride = len(ranks) // max(len(lifetimes), 1)
-    for row in range(len(levels)):
-        type_ranks, lifetime = ranks[types[row] * stride :], lifetimes[types[row]]
-        same_user_mask, type_ranks[0] = -(type_ranks[0] == users[row]), users[row]
-        if len(epochs):
-            for epoch in range(stride - 1):
-                type_ranks[1 + epoch] = (type_ranks[1 + epoch] & same_user_mask) + (
-                    is_counted[row] & (epoch <= epochs[row])
-                )
-            rank = type_ranks[1 + epochs[row]]
-        else:
-            type_ranks[1] = rank = (type_ranks[1] & same_user_mask) + is_counted[row]
-        age_ms = max(cut_time_ms - times[row], 0)
-        cost = np.float32(max(rank, _MIN_RANK) * (age_ms / _HOUR_MS + 1) / lifetime)
-        level = min(max(int(cost.view(np.int32) >> _LEVEL_SHIFT) - _LEVEL_BIAS, 1), MAX_USED_LEVEL)
-        levels[row] = level * ((age_ms > _PROTECTED_AGE_MS) | (rank > _PROTECTED_RANK)) if lifetime else MAX_LEVEL
+    stride = len(type_states) // max(len(type_lifetimes), 1)
+    ranks, lifetimes = batch.ranks, batch.lifetimes
+    for start in range(0, len(levels), len(ranks)):
+        count = min(len(levels) - start, len(ranks))
+        for row in range(start, start + count):
+            state, lifetimes[row - start] = type_states[types[row] * stride :], type_lifetimes[types[row]]
+            mask, state[0] = -(state[0] == users[row]), users[row]
+            if len(epochs):
+                for epoch in range(stride - 1):
+                    state[1 + epoch] = (state[1 + epoch] & mask) + (is_counted[row] & (epoch <= epochs[row]))
+                ranks[row - start] = state[1 + epochs[row]]
+            else:
+                ranks[row - start] = state[1] = (state[1] & mask) + is_counted[row]
+        for index in range(count):  # This loop is vectorized.
+            rank, age_ms = ranks[index], max(cut_time_ms - times[start + index], 0)
+            cost = np.float32(max(rank, _MIN_RANK) * (age_ms / _HOUR_MS + 1) / lifetimes[index])
+            level = min(max(int(cost.view(np.int32) >> _LEVEL_SHIFT) - _LEVEL_BIAS, 1), MAX_USED_LEVEL)
+            level *= (age_ms > _PROTECTED_AGE_MS) | (rank > _PROTECTED_RANK)
+            levels[start + index] = level if lifetimes[index] else MAX_LEVEL
 
 
 def _compute_sorted_levels(events: EventSet, is_counted: NDArray[np.bool_], rule: RetentionRule) -> NDArray[np.uint16]:
@@ -70,7 +81,7 @@ def _compute_sorted_levels(events: EventSet, is_counted: NDArray[np.bool_], rule
     epochs = omit_zeros(events.entries.epochs)
     if rule.epoch_ms:  # All epochs before the window leave it together, at the next build.
         _, epochs = find_distinct(np.maximum(epochs - rule.first_epoch + 1, 0))
-    ranks, levels = (
+    states, levels = (
         np.zeros(len(lifetimes) * (epochs.max(initial=0) + 2), np.int64),
         np.empty(len(is_counted), np.uint16),
     )
@@ -79,7 +90,8 @@ def _compute_sorted_levels(events: EventSet, is_counted: NDArray[np.bool_], rule
         Array.convert(bool, is_counted),
         rule.cut_time_ms,
         Array.convert(float, lifetimes),
-        Array(int, ranks),
+        Array(int, states),
+        allocate_struct(_Batch, _BATCH_SIZE),
         Array(UInt16, levels),
     )
     return levels

@@ -7,10 +7,21 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from coengage.jit.intrinsics import define_intrinsic
-from coengage.jit.vectors import LANE_COUNT, VECTOR, expand_mask, has_cpu_feature
+from coengage.jit.intrinsics import compile_inline, define_intrinsic
+from coengage.jit.lane_gather import gather_lanes
+from coengage.jit.vectors import (
+    ALL_LANES,
+    LANE_COUNT,
+    VECTOR,
+    expand_mask,
+    fill_lanes,
+    has_cpu_feature,
+    load_vector,
+    replace_lanes,
+)
 
 _INT32 = ir.IntType(32)
+_HAS_PERMUTATIONS = has_cpu_feature("avx512f")
 
 
 def _emit_load(bit_count: int, builder: Any, address: Any, mask: Any) -> Any:
@@ -24,7 +35,7 @@ def _emit_load(bit_count: int, builder: Any, address: Any, mask: Any) -> Any:
 
 
 def _emit_permutation(builder: Any, vector: Any, indexes: Any) -> Any:
-    if has_cpu_feature("avx512f"):
+    if _HAS_PERMUTATIONS:
         function_type, name = ir.FunctionType(vector.type, [vector.type] * 2), "llvm.x86.avx512.permvar.si.512"
         return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), [vector, indexes])
     result, indexes = vector, builder.and_(indexes, indexes.type([LANE_COUNT - 1] * LANE_COUNT))
@@ -39,3 +50,16 @@ permute_lanes = define_intrinsic(VECTOR(VECTOR, VECTOR), _emit_permutation)
 # Both take an address and a bit mask. The other lanes are 0, and their memory need not be readable.
 load_byte_lanes = define_intrinsic(VECTOR(types.int64, types.int64), partial(_emit_load, 8))
 load_word_lanes = define_intrinsic(VECTOR(types.int64, types.int64), partial(_emit_load, 32))
+
+
+@compile_inline
+def look_up_lanes(table: Any, indexes: Any) -> Any:
+    """Return `table[indexes]`, for a table of a few whole vectors. On many CPUs, a gather takes 50 cycles."""
+    if not _HAS_PERMUTATIONS:
+        return gather_lanes(table, 0, indexes, ALL_LANES)
+    values = fill_lanes(0)
+    for start in range(0, len(table), LANE_COUNT):
+        values = values + replace_lanes(
+            permute_lanes(load_vector(table, start), indexes), indexes & -LANE_COUNT != start, 0
+        )
+    return values

@@ -16,7 +16,7 @@ from coengage.build.tables import read_columns, read_lists
 from coengage.core.files import FileReference
 from coengage.core.rows import NeighborLists
 from coengage.graph.budgets import get_lengths
-from coengage.graph.lists import get_entry_positions, scale_rows, sum_rows, truncate_rows
+from coengage.graph.lists import scale_rows, sum_rows, truncate_rows
 from coengage.graph.pagerank import NodeType
 from coengage.graph.weights import ItemStatistics
 from coengage.index.encoders import encode_item_lists
@@ -50,7 +50,8 @@ def compute_priorities(lists: NeighborLists, seed_rates: NDArray[np.float32]) ->
     """Return each entry's priority. It never increases within a list."""
     utilities = scale_rows(lists, seed_rates.astype(np.float64) ** RATE_EXPONENT / _sum_weights(lists)).weights
     priorities = ((utilities.view(np.int32) >> _LEVEL_SHIFT) - _MIN_LEVEL).clip(0, _LEVEL_COUNT - 1)
-    priorities[get_entry_positions(lists.offsets) < FLOOR_LENGTH] += _LEVEL_COUNT
+    for position in range(FLOOR_LENGTH):
+        priorities[lists.offsets[:-1][np.diff(lists.offsets) > position] + position] += _LEVEL_COUNT
     return priorities
 
 
