@@ -23,7 +23,7 @@ from coengage.graph.selection import (
     pad_weights,
     round_up_to_power_of_two,
 )
-from coengage.jit.arrays import as_bytes, as_uint16, copy_elements, fill_array
+from coengage.jit.arrays import as_bytes, as_uint16, copy_elements, fill_array, prefetch_element
 from coengage.jit.columns import allocate_struct, create_struct
 from coengage.jit.float_lanes import OCTAVE, divide_lanes, fill_floats, multiply_add, multiply_lanes_add, raise_two
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, load_u8, prefetch, to_int64
@@ -35,11 +35,11 @@ from coengage.jit.vectors import LANE_COUNT, count_lanes, fill_lanes, load_vecto
 _PREFETCH_DISTANCE, _TRANSLATION_BATCH_SIZE = 6, 128  # In rows.
 _PREFETCH_END = _PREFETCH_DISTANCE + _TRANSLATION_BATCH_SIZE
 _MIN_TERMS_PER_KEPT_COLUMN = 6  # A source with fewer terms is not pruned.
-_BUCKETS_PER_KEPT_COLUMN = 2  # That must reach the first threshold.
+_BOUND_RATIO_STEP = 1.01  # A failed threshold raises `bound_ratio` by 20 steps, and every source lowers it by one.
 _MAX_BOUND_COUNT = 4096  # Their bitmap has 8 vectors.
 _CACHED_BUCKET_COUNT = 1 << 15  # Beyond this count, a source has fewer buckets than terms.
 _BATCH_SIZE = 1024  # A source that is not pruned decodes about this many terms at a time.
-_SLOTS_PER_TERM, _MIN_SLOT_COUNT = 8, 4096  # The smallest table fits in the L1 cache.
+_SLOTS_PER_TERM, _MIN_SLOT_COUNT = 3, 4096  # The smallest table fits in the L1 cache.
 
 
 class Block(Struct):
@@ -79,6 +79,7 @@ class _Sums(Struct):
     first_entry: int
     count: int
     mask: int
+    bound_ratio: float  # The bounds per kept column that must reach the next threshold.
 
 
 @compile_inline
@@ -164,6 +165,7 @@ def _add_terms(sums: _Sums, terms: _Terms, term_count: int) -> None:
     term_columns, term_values, first_values = terms.columns, terms.values, terms.first_values
     first_entry, count, mask = sums.first_entry, sums.count, sums.mask
     for term in range(term_count):
+        prefetch_element(slots, term_columns[term + LANE_COUNT // 2] & mask)
         columns[count] = slot = column = term_columns[term]
         while True:
             slot &= mask
@@ -216,15 +218,16 @@ def _add_heavy_terms(
     sums: _Sums, terms: _Terms, term_count: int, heavy: _Terms, buckets: Array[Float32], cap: int, excluded: int
 ) -> None:
     """Add the terms of all columns that can be among the heaviest `cap`."""
-    bounds, bound_count = _sum_buckets(terms, term_count, buckets), _BUCKETS_PER_KEPT_COLUMN * cap + 1
+    sums.bound_ratio = min(max(sums.bound_ratio / _BOUND_RATIO_STEP, 1), _MIN_TERMS_PER_KEPT_COLUMN)
+    bounds, bound_count = _sum_buckets(terms, term_count, buckets), int(sums.bound_ratio * cap) + 1
     while True:  # Until `cap` sums reach the threshold, which no pruned column does.
-        threshold = find_threshold(bounds, bound_count, bound_count * 3 // 2)[0]
+        threshold = find_threshold(bounds, bound_count, bound_count * 9 // 8)[0]
         count = _select_terms(terms, term_count, bounds, threshold, heavy)
         _clear_sums(sums, count, excluded)
         _add_terms(sums, heavy, count)
         if not threshold or count_heavy_weights(pad_weights(sums.values[1:], sums.count - 1), threshold) >= cap:
             return
-        bound_count *= 2
+        bound_count, sums.bound_ratio = 2 * bound_count, sums.bound_ratio * _BOUND_RATIO_STEP**20
 
 
 @compile_entry
