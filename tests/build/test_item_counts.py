@@ -49,7 +49,7 @@ def test_partitioned_trend_counts_agree_with_dictionaries(tmp_path):
         trends = read_columns(store, result.trends, indexes.TrendingItems)
         for item, degree, first_time, log_counts in zip(*trends, strict=True):
             user_gains = [gains[ids[item].decode(), user] for user in pairs.pop(ids[item].decode())]
-            assert (degree, first_time) == (len(user_gains), min(entries[0][1] for entries in user_gains))
+            assert (degree, first_time) == (len(user_gains), min(entries[0][1] for entries in user_gains) // 1000)
             expected = [
                 sum(compute_pair_count(entries, half_life) for entries in user_gains)
                 for half_life in TREND_HALF_LIVES_MS
