@@ -46,9 +46,7 @@ def test_one_user_with_a_short_history_shows_a_new_item_to_a_similar_user():
 
 def test_each_cluster_of_identical_users_draws_all_active_ones_or_is_degraded(tmp_path):
     now, user_ids = 1_700_000_000, [f"identical-{number}" for number in range(150_000)]
-    # Distinct times give all users one order of the items, and so embeddings without different rounding errors.
-    times = {"a": 1000 * now - 2, "b": 1000 * now - 1}
-    events = [{"user_id": user, "item_id": item, "timestamp": times[item]} for user in user_ids for item in times]
+    events = [{"user_id": user_id, "item_id": item_id} for user_id in user_ids for item_id in "ab"]
     events += [{"user_id": user, "item_id": user % 200 * 10 + item} for user in range(4000) for item in range(3)]
     config = parse_config({"ranking": {"tune": False}})
     manifest = build_locally(read_event_table(events), config, tmp_path, thread_count=2, cut_time_ms=1000 * now)

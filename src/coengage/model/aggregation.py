@@ -87,13 +87,9 @@ def _get_row(lists: ListArrays, entry: int, table: Array[Float32]) -> Array[Floa
 
 
 @compile_inline
-def _add_row(row: Array[Float32], weight: float, sums: tuple[Any, ...]) -> tuple[Any, ...]:
-    return (
-        multiply_add(load_vector(row, 0), weight, sums[0]),
-        multiply_add(load_vector(row, LANE_COUNT), weight, sums[1]),
-        multiply_add(load_vector(row, 2 * LANE_COUNT), weight, sums[2]),
-        multiply_add(load_vector(row, 3 * LANE_COUNT), weight, sums[3]),
-    )
+def _add_part(row: Array[Float32], weight: float, sums: Any) -> Any:
+    """The product is rounded before the sum, so that the order of two equally weighted rows has no effect."""
+    return multiply_add(multiply_add(load_vector(row, 0), weight, fill_lanes(0)), 1.0, sums)
 
 
 @compile_entry
@@ -101,7 +97,13 @@ def _gather_vectors(lists: ListArrays, nodes: Array[UInt32], table: Array[Float3
     for position in range(len(nodes)):
         sums: tuple[Any, ...] = fill_lanes(0), fill_lanes(0), fill_lanes(0), fill_lanes(0)
         for entry in range(lists.offsets[nodes[position]], lists.offsets[nodes[position] + 1]):
-            sums = _add_row(_get_row(lists, entry, table), lists.weights[entry], sums)
+            row, weight = _get_row(lists, entry, table), lists.weights[entry]
+            sums = (
+                _add_part(row, weight, sums[0]),
+                _add_part(row[LANE_COUNT:], weight, sums[1]),
+                _add_part(row[2 * LANE_COUNT :], weight, sums[2]),
+                _add_part(row[3 * LANE_COUNT :], weight, sums[3]),
+            )
         for part in range(len(sums)):
             store_vector(vectors, DIMENSION * position + LANE_COUNT * part, sums[part])
 
