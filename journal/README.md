@@ -91,6 +91,7 @@ and link its successor from its first paragraph.
 ### Publication
 
 - [Copying files during the download](decisions/publication/overlapped-load.md)
+- [A server's downloads, and a disk for one version](decisions/publication/server-downloads.md)
 - [Latency during a publication](decisions/publication/publication-latency.md)
 - [The time of a rollback](decisions/publication/rollback.md)
 - [The swap by halves](decisions/publication/swap-by-halves.md)

@@ -1,6 +1,7 @@
 """The switch driver and the version reconcilers together, on real etcd."""
 
 import asyncio
+import errno
 import os
 import shutil
 import time
@@ -233,6 +234,14 @@ async def test_download_is_paced_and_leaves_a_silent_worker(cluster, tmp_path):
         await downloader.download_file(replace(file, addresses=addresses), tmp_path / "copy", addresses)
     assert (tmp_path / "copy").read_bytes() == content
     assert sum(call.args[0] for call in pacer.wait_for_bytes.await_args_list) == len(content)
+
+
+async def test_full_disk_is_reported_as_the_servers_own(cluster, monkeypatch):
+    full_disk = Mock(side_effect=OSError(errno.ENOSPC, os.strerror(errno.ENOSPC)))
+    monkeypatch.setattr("coengage.transport.transfers.client.write_atomically", full_disk)
+    cluster.start_server("a")
+    with pytest.raises(BuildError, match=r"cannot write first/.*: No space left"):
+        await cluster.publish_graph("first", shard_count=1)
 
 
 async def test_server_retries_failed_downloads_until_one_succeeds(cluster, tmp_path):

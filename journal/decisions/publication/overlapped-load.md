@@ -28,4 +28,4 @@ An idle server uses all cores, up to 16. A busy one keeps its [measured limit](p
 | Prefetched | | 1.6, 2.9, 5.9 | 1.0, 1.6, 1.5 |
 
 **Not changed.** Validation still runs on one thread after the copy, and took 3 s of that publication. The replay follows it, because it needs the ID tables.
-A busy server still limits its downloads to 15 MB/s per core. Separate machines were not measured again.
+A busy server still limits its downloads to 15 MB/s per core. Separate machines were not measured again. [Later changes](server-downloads.md) replace that limit.

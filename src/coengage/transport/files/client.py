@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import errno
+import functools
 import io
 import socket
 import time
@@ -157,20 +158,19 @@ class FileClient:
     ) -> None:
         """Replace `path` with a verified copy of `file`. `other_routes` replace the file services of some addresses."""
 
-        async def fetch(address: str, _: list[int], progress: Progress) -> list[None]:
-            if address in other_routes:
-                await other_routes[address](progress)
-                return [None]
+        async def receive_response(address: str, progress: Progress) -> None:
             async with self._request("GET", address, f"files/{file.name}") as response:
                 if self._pace_download and response.connection and (transport := response.connection.transport):
                     transport.get_extra_info("socket").setsockopt(*PACED_RECEIVE_BUFFER)
-                chunks = self._track_chunks(response, progress, self._pace_download)
-                try:
-                    await receive_file(chunks, file, path, sync=sync)
-                except OSError as error:
-                    if error.errno not in _DISK_ERRORS:
-                        raise
-                    raise PeerError(f"{self._own_address} cannot write {file.name}: {error.strerror}") from error
+                await receive_file(self._track_chunks(response, progress, self._pace_download), file, path, sync=sync)
+
+        async def fetch(address: str, _: list[int], progress: Progress) -> list[None]:
+            try:
+                await other_routes.get(address, functools.partial(receive_response, address))(progress)
+            except PeerError as error:
+                if isinstance(cause := error.__cause__, OSError) and cause.errno in _DISK_ERRORS:
+                    raise PeerError(f"{self._own_address} cannot write {file.name}: {cause.strerror}") from cause
+                raise
             return [None]
 
         await self._fetch_all([file], fetch, _BULK_HEDGE_DELAY if other_routes else None)
