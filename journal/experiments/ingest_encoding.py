@@ -1,4 +1,4 @@
-"""Events per CPU-second from request body to encoded segment, on one core."""
+"""Events per CPU-second from request body to encoded segment, on one core, without the JSON kernel."""
 
 import time
 
@@ -6,8 +6,9 @@ import numpy as np
 
 from benchmarks.support.ingest_workload import EVENT_TYPES, MEDIA_TYPES, encode_body, generate_batch
 from coengage.events.decoding import decode_events
+from coengage.events.schema import concatenate_events
+from coengage.log.format.records import add_slots
 from coengage.log.write.committer import encode_segment
-from coengage.log.write.writer import combine_batches
 
 BATCHES_PER_SEGMENT = {1: 500, 100: 100, 1000: 20, 10_000: 5}  # By batch size.
 
@@ -16,7 +17,8 @@ def measure_rate(bodies: list[bytes], media_type: str) -> float:
     start_time, row_count = time.process_time(), 0
     while time.process_time() - start_time < 0.3:
         tables = [decode_events(body, media_type, EVENT_TYPES, 0) for body in bodies]
-        row_count += encode_segment(combine_batches(tables), configured_types=EVENT_TYPES).segment.row_count
+        rows = add_slots(concatenate_events(tables).combine_chunks())
+        row_count += encode_segment(rows, configured_types=EVENT_TYPES).segment.row_count
     return row_count / (time.process_time() - start_time)
 
 

@@ -33,9 +33,9 @@ def metrics():
 async def post_events(log, metrics):
     """Yield a function that sends a body, and returns a future of the status and the decoded response."""
 
-    def post_events(events, headers=(), age=0.0):
+    def post_events(events, headers=(), age=0.0, query=b""):
         body, received_at = bytearray(json.dumps(events).encode()), read_clock() - age
-        request = HttpRequest("POST", "/v1/events", b"", dict(headers), [], True, body, (), received_at, received_at)
+        request = HttpRequest("POST", "/v1/events", query, dict(headers), [], True, body, (), received_at, received_at)
         result = asyncio.Future()
 
         def receive_response(response):
@@ -82,6 +82,17 @@ async def test_bad_body_gets_its_own_error_and_fails_no_other(log, post_events, 
     offsets = dict(zip("abcd", (results[index][1]["offset"] for index in (0, 0, 2, 4)), strict=True))
     assert sorted((row[0], row[4]) for row in await log.read_all_rows()) == sorted(offsets.items())
     assert metrics.read_totals().counters[Counter.SAVED_EVENTS] == 4
+
+
+async def test_each_body_gets_its_own_default_timestamp(log, post_events):
+    queries = {"given": b"default_timestamp=5", "unknown": b"backfill=true", "now": b"", "lost": b"default_timestamp=x"}
+    results = await asyncio.gather(*(post_events([create_event(user)], query=query) for user, query in queries.items()))
+    assert [status for status, _ in results] == [200, 200, 200, 400]
+    assert {row[0]: (row[3], row[5]) for row in await log.read_all_rows()} == {
+        "given": (5, False),
+        "unknown": (0, True),
+        "now": (pytest.approx(get_time_ms(), abs=600_000), False),
+    }
 
 
 async def test_batch_that_conflicts_with_a_deletion_fails_no_other_of_its_table(log, post_events, metrics):

@@ -8,6 +8,7 @@ import asyncio
 import functools
 import itertools
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from coengage.core.clock import read_clock
 from coengage.core.errors import InvalidInputError, UnavailableError
@@ -15,9 +16,11 @@ from coengage.core.results import Acknowledgement
 from coengage.core.tasks import start_task
 from coengage.log.write.origin import WriteOrigin
 from coengage.roles.server.app.context import IngestContext
+from coengage.roles.server.app.event_routes import EventsQuery
 from coengage.roles.server.app.order_routes import get_origin
 from coengage.roles.server.app.storage_outage import explain_refusal
 from coengage.roles.server.http.event_bodies import decode_json_bodies, has_json_lines
+from coengage.roles.server.http.parameters import parse_query
 from coengage.roles.server.http.responses import convert_error, encode_error_response, encode_response
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.ingest.channel import IngestConnection, Throttle, Write, WriteHead
@@ -28,13 +31,24 @@ _MAX_COMBINED_BODY_BYTES = 1 << 18
 _DECODING_INTERVAL = 0.004
 
 
+class _BodyOptions(NamedTuple):
+    has_lines: bool
+    default_timestamp: int | None
+    has_origin_headers: bool
+
+
 @functools.lru_cache(256)
-def _describe_head(head: WriteHead) -> tuple[bool | None, bool]:
-    """Return the result of `has_json_lines`, or None if the handler must run, and whether other headers follow."""
+def _parse_head(head: WriteHead) -> _BodyOptions | None:
+    """Return None unless the write has uncompressed JSON of live events, and a valid query."""
     headers = dict(head.headers)
-    is_plain = head.path == _EVENTS_PATH and not head.query and b"content-encoding" not in headers
-    content_type = headers.pop(b"content-type", b"").decode("latin-1")
-    return has_json_lines(content_type) if is_plain else None, bool(headers)
+    has_lines = has_json_lines(headers.pop(b"content-type", b"").decode("latin-1"))
+    if head.path != _EVENTS_PATH or has_lines is None or b"content-encoding" in headers:
+        return None
+    try:
+        query = parse_query(head.query, EventsQuery)
+    except InvalidInputError:
+        return None
+    return None if query.backfill else _BodyOptions(has_lines, query.default_timestamp, bool(headers))
 
 
 @functools.lru_cache(256)  # The batches of a commit share their offset.
@@ -51,19 +65,18 @@ class IngestService:
         find_cause: Callable[[], Awaitable[str | None]],
     ) -> None:
         self._routes, self._context, self._metrics, self._find_cause = routes, context, metrics, find_cause
-        self._small_writes: list[tuple[IngestConnection, Write, bool, WriteOrigin]] = []
+        self._small_writes: list[tuple[IngestConnection, Write, _BodyOptions, WriteOrigin]] = []
         self._throttle = Throttle(_DECODING_INTERVAL, lambda: start_task(self._submit_small_writes()))
 
     def handle_write(self, connection: IngestConnection, write: Write) -> None:
-        has_lines, has_origin_headers = _describe_head(write.head)
-        if has_lines is None or write.body_size > _MAX_COMBINED_BODY_BYTES:
+        if (options := _parse_head(write.head)) is None or write.body_size > _MAX_COMBINED_BODY_BYTES:
             return start_task(self._run_handler(connection, write))
         origin = WriteOrigin(write.received_at, "", write.concurrent_until - write.received_at, 0, _EVENTS_PATH)
         try:
-            origin = get_origin(write.create_request()) if has_origin_headers else origin
+            origin = get_origin(write.create_request()) if options.has_origin_headers else origin
         except InvalidInputError as error:
             return start_task(self._refuse_write(connection, write, error))
-        self._small_writes.append((connection, write, has_lines, origin))
+        self._small_writes.append((connection, write, options, origin))
         return self._throttle.request_flush()
 
     async def _submit_small_writes(self) -> None:
@@ -71,9 +84,10 @@ class IngestService:
         try:
             await writer.clock.read_agreed_time()
             bodies = []
-            for _, write, has_lines, origin in writes:
-                origin.arrival_ms = writer.clock.convert_time(write.received_at).latest_ms
-                bodies.append((write.body, has_lines, origin.arrival_ms))
+            for _, write, (has_lines, default_timestamp, _), origin in writes:
+                if default_timestamp is None:
+                    default_timestamp = origin.arrival_ms = writer.clock.convert_time(write.received_at).latest_ms
+                bodies.append((write.body, has_lines, default_timestamp))
             events, bounds = decode_json_bodies(bodies, tuple(self._context.config.events.weights))
         except Exception as error:
             for connection, write, *_ in writes:
