@@ -75,6 +75,7 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if sys.argv[1:2] == ["node"] and "server" in sys.argv:
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # A reload must wait until the server has started.
+    if sys.argv[1:2] == ["node"] and ("server" in sys.argv or "storage" in sys.argv):
         importlib.import_module("coengage.core.heap").configure_allocators()  # It needs glibc.
     try:
         sys.exit(group.main(prog_name="coengage", standalone_mode=False))

@@ -1,4 +1,4 @@
-"""The settings of malloc on servers and workers, and the return of freed memory to the system."""
+"""The settings of malloc on servers, storage nodes and workers, and the return of freed memory to the system."""
 
 import asyncio
 import ctypes

@@ -6,6 +6,7 @@ import sys
 
 from coengage.config import Config
 from coengage.core.files import TEMPORARY_SUFFIX
+from coengage.core.heap import trim_heap_periodically
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.format.segment import MERGED_DIRECTORY, WRITTEN_DIRECTORY
@@ -71,7 +72,7 @@ async def run_node(config: Config) -> None:
         async with service, asyncio.TaskGroup() as tasks:
             if merged_directory:
                 tasks.create_task(merged_disk_monitor.run())
-            for work in (disk_monitor.run(), repairer.run(), member.run(), clock.run()):
+            for work in (disk_monitor.run(), repairer.run(), member.run(), clock.run(), trim_heap_periodically()):
                 tasks.create_task(work)
             await member.supervisor.is_serving.wait()
             await repairer.has_caught_up.wait()
