@@ -108,10 +108,12 @@ def test_servers_follow_the_list_share_and_the_resident_versions():
 
 
 def test_server_memory_is_that_of_the_measured_run():
-    """The figures are those of the last version of `tests.faults.growth_run`."""
+    """The figures are those of the last version of `tests.faults.growth_run`, before it had an ingest process."""
     workload = Workload(775e3, 1725e3, 40.4e6, 1000, 100, refresh_seconds=100)
-    plan = plan_capacity(workload, Machine(4, 2 << 30), 2, 1200, worker_count=1, shard_count=2, server_count=4)
-    assert plan.server_memory_bytes == pytest.approx(1724 << 20, rel=0.1)
+    ingest_bytes = 210e6
+    machine = Machine(4, (2 << 30) + ingest_bytes / (1 - 0.1 - 1 / 8))  # With its slack and live share.
+    plan = plan_capacity(workload, machine, 2, 1200, worker_count=1, shard_count=2, server_count=4)
+    assert plan.server_memory_bytes - ingest_bytes == pytest.approx(1724 << 20, rel=0.1)
     assert plan.replicated_list_share == pytest.approx(0.31, abs=0.1)
 
 

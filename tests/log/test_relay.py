@@ -7,10 +7,12 @@ import msgspec
 import pytest
 
 from coengage.core.errors import UnavailableError
+from coengage.log.metadata.catalog import read_catalog
 from coengage.log.metadata.epoch import start_epoch
 from coengage.log.relay.channel import APPEND_PATH, AppendResponse, RelayChannel
 from coengage.log.relay.service import AppendRelay
 from coengage.log.tail.poller import EtcdPoller
+from coengage.log.write.commit_queue import BACKLOG_BYTES
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.writer import LogWriter
 from coengage.transport.cluster_clock import ClusterClock
@@ -135,3 +137,20 @@ async def test_request_of_a_disconnected_sender_is_not_committed(log, monkeypatc
     offset = (await awaited).offset
     await uploader.close()
     assert [row[4] for row in await log.read_all_rows()].count(offset) == 1
+
+
+async def test_backlog_passes_a_slow_request_through_another_relay(log, monkeypatch):
+    async def delay_request(*arguments):
+        is_delayed.set()
+        await is_released.wait()
+        return await send_request(*arguments)
+
+    is_delayed, is_released, send_request = asyncio.Event(), asyncio.Event(), log.writer._relay.send_request
+    monkeypatch.setattr(log.writer._relay, "send_request", delay_request)
+    delayed_append = asyncio.create_task(log.append_events(1))
+    await is_delayed.wait()
+    events = log.generate_events(100).take([index % 100 for index in range(BACKLOG_BYTES // 20)])
+    offsets = [await log.writer.append_events(events) for _ in range(3)]
+    is_released.set()
+    assert offsets == sorted(set(offsets)) and offsets[-1] < await delayed_append
+    assert [segment.row_count for segment in (await read_catalog(log.etcd)).event_segments] == [len(events)] * 3 + [1]

@@ -1,16 +1,13 @@
-from unittest.mock import AsyncMock, Mock
-
-import pytest
+from unittest.mock import AsyncMock
 
 from coengage.core.errors import UnavailableError
-from coengage.roles.server.processes.main_requests import MainProcessService
+from coengage.roles.server.app.storage_outage import explain_refusal
 
 
 async def test_outage_does_not_replace_the_cause_of_a_failed_recovery():
-    routes = Mock()
-    routes.get_route().run_handler = AsyncMock(side_effect=UnavailableError("the clocks differ"))
-    service = MainProcessService(routes, None, AsyncMock(return_value="no quorum"))
-    with pytest.raises(UnavailableError, match="the clocks differ"):
-        await service._run_handler(Mock(path="/v1/recover"))
-    with pytest.raises(UnavailableError, match=r"^no quorum$"):
-        await service._run_handler(Mock(path="/v1/status"))
+    error, find_cause = UnavailableError("the clocks differ"), AsyncMock(return_value="no quorum")
+    refusals = [await explain_refusal(error, path, find_cause) for path in ("/v1/recover", "/v1/status")]
+    assert [(refusal.status, str(refusal)) for refusal in refusals] == [
+        (503, "the clocks differ. So far, no quorum"),
+        (503, "no quorum"),
+    ]

@@ -118,12 +118,14 @@ class _Connection:
 class RelayChannel(Generic[Response]):
     """Carries one request at a time. It stays connected to all storage nodes, so that a failover takes no time."""
 
-    def __init__(self, config: Config, path: str, response_type: type[Response]) -> None:
+    def __init__(self, config: Config, path: str, response_type: type[Response], rotation: int = 0) -> None:
+        """A server's channels with different `rotation` spread to different relays."""
         message_type: Any = GenericAlias(tuple, (response_type, float))  # With the relay's byte rate.
         self._decoder = msgspec.msgpack.Decoder(message_type | str)  # A string is the cause of a refusal.
         self._session = create_peer_session(config, _CONNECT_TIMEOUT)
         self._connections = [_Connection(self._session, address, path) for address in config.cluster.storage_nodes]
-        self._spread_order = random.Random(config.node.name).sample(self._connections, len(self._connections))
+        spread_order = random.Random(config.node.name).sample(self._connections, len(self._connections))
+        self._spread_order = spread_order[rotation:] + spread_order[:rotation]
         self._spread_until = 0.0
 
     async def send_request(self, request: msgspec.Struct, deadline: float) -> tuple[Response, float]:

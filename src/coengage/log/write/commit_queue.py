@@ -2,9 +2,9 @@
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn, TypeAlias
 
 import pyarrow as pa
 import structlog
@@ -17,6 +17,7 @@ from coengage.log.write.origin import WriteOrigin
 MAX_QUEUED_BYTES = 64 << 20
 _SMALL_BATCH_BYTES, _SMALL_BATCH_HEADROOM = 16 << 10, 1.25  # Larger batches are refused first.
 _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
+BACKLOG_BYTES = 2 * _FULL_GROUP_BYTES
 
 logger = structlog.get_logger(__name__)
 
@@ -61,10 +62,18 @@ class Group:
     has_deferred_batches: bool = False  # An earlier group has left them out.
     is_nonempty: asyncio.Event = field(default_factory=asyncio.Event)
     is_full: asyncio.Event = field(default_factory=asyncio.Event)
+    has_backlog: asyncio.Event = field(default_factory=asyncio.Event)
 
     def set_outcome(self, outcome: int | Exception) -> None:
         for batch in self.batches:
             batch.set_outcome(outcome)
+
+    def wake_waiters(self) -> None:
+        for event in (self.is_nonempty, self.is_full, self.has_backlog):
+            event.set()
+
+
+GroupStep: TypeAlias = Callable[[Group], Awaitable[object]]
 
 
 class CommitQueue(ABC):
@@ -82,15 +91,23 @@ class CommitQueue(ABC):
         group.is_nonempty.set()
         if group.byte_count >= _FULL_GROUP_BYTES:
             group.is_full.set()
+        if group.byte_count >= BACKLOG_BYTES:
+            group.has_backlog.set()
         return group.batches[-1].offset
 
     async def run(self) -> NoReturn:
+        await self._save_groups(self._wait_until_due, self._save_group)
+
+    async def _save_groups(self, wait_until_due: GroupStep, save_group: GroupStep) -> NoReturn:
+        """Several calls may run at once. The first for which a group is due saves it."""
         while True:
             group = self._group
             try:
-                await self._wait_until_due(group)
-                self._group = Group()
-                await self._save_group(group)
+                await wait_until_due(group)
+                if group is self._group:
+                    self._group = Group()
+                    group.wake_waiters()
+                    await save_group(group)
             except asyncio.CancelledError:
                 for unfinished_group in (group, self._group):
                     unfinished_group.set_outcome(UnavailableError("the log writer is shutting down"))

@@ -1,8 +1,10 @@
 """A server's appends to the log. A relay commits live events without a write ID, and the server all else."""
 
 import asyncio
+import functools
 from collections.abc import Sequence
-from typing import Self
+from dataclasses import dataclass
+from typing import NoReturn, Self
 
 import pyarrow as pa
 
@@ -21,7 +23,7 @@ from coengage.log.relay.channel import APPEND_PATH, AppendRequest, AppendRespons
 from coengage.log.write.backpressure import Backpressure
 from coengage.log.write.commands import save_command
 from coengage.log.write.commit_checks import CommitCheck
-from coengage.log.write.commit_queue import Batch, CommitQueue, Group, concatenate_batches
+from coengage.log.write.commit_queue import BACKLOG_BYTES, Batch, CommitQueue, Group, concatenate_batches
 from coengage.log.write.committer import Committer, SegmentWrite, encode_segment
 from coengage.log.write.conflict_check import COMMAND_MARKERS_PREFIX, MARKER_PREFIXES, MarkerStore
 from coengage.log.write.deletion_locks import UnlockedUsersCheck, find_locked_tables, read_exclusive_locks
@@ -170,16 +172,42 @@ def _create_stall_check(deletion_markers: MarkerStore, batches: Sequence[Batch])
     return StalledEventCheck(deletion_markers, start_times, lambda index: batches[index].rows)
 
 
+@dataclass
+class _Sender:
+    """Has one request at a time. Its epoch makes a retry at another relay idempotent."""
+
+    relay: RelayChannel[AppendResponse]
+    epoch: Epoch | None = None
+    epoch_usable_until: float = 0.0
+
+
 class _LiveQueue(CommitQueue):
-    """Sends groups to a relay, on the relay's schedule. The epoch makes a retry at another relay idempotent."""
+    """Sends groups to a relay, on the relay's schedule. While that is busy, a backlog goes to the other relays."""
 
     def __init__(self, config: Config, relay: RelayChannel[AppendResponse], deletion_markers: MarkerStore) -> None:
         super().__init__(MAX_BATCH_AGE)
-        self._config, self._relay, self._markers = config, relay, deletion_markers
+        self._config, self._first_sender, self._markers = config, _Sender(relay), deletion_markers
         self._etcd, self._clock = deletion_markers.etcd, deletion_markers.clock
-        self._epoch: Epoch | None = None
-        self._epoch_usable_until = self._paced_until = self._next_commit_time = 0.0
+        self._paced_until = self._next_commit_time = 0.0
         self._waited_seconds = 0.0  # For the commit interval, or 0 if the group filled.
+
+    async def run(self) -> NoReturn:
+        rotations = range(1, len(self._config.cluster.storage_nodes))
+        tasks = [asyncio.create_task(self._save_backlogs(rotation)) for rotation in rotations]
+        try:
+            await super().run()
+        finally:
+            await cancel_tasks(*tasks)
+
+    async def _save_backlogs(self, rotation: int) -> NoReturn:
+        while self._group.byte_count < BACKLOG_BYTES:  # Most servers never need the connections.
+            await self._group.has_backlog.wait()
+        relay = RelayChannel(self._config, APPEND_PATH, AppendResponse, rotation)
+        try:
+            save_group = functools.partial(self._save_group, sender=_Sender(relay))
+            await self._save_groups(lambda group: group.has_backlog.wait(), save_group)
+        finally:
+            await relay.close()
 
     async def _wait_until_due(self, group: Group) -> None:
         await group.is_nonempty.wait()
@@ -189,16 +217,16 @@ class _LiveQueue(CommitQueue):
             await wait_for_event(group.is_full, delay)
         self._waited_seconds = 0.0 if group.is_full.is_set() else delay
 
-    async def _save_group(self, group: Group) -> None:
-        checked_revision = 0
+    async def _save_group(self, group: Group, sender: _Sender | None = None) -> None:
+        sender, checked_revision = sender or self._first_sender, 0
         if group.has_deferred_batches:
             await self._defer_locked_batches(group)
         while batches := self._remove_finished(group.batches):
             write = await _encode_events(self._config, batches, SLOT_COUNT)
             try:
-                offset = await self._send_to_relay(group, write, batches, checked_revision)
+                offset = await self._send_to_relay(sender, group, write, batches, checked_revision)
             except CommitRejectedError:  # Garbage collection may have ended the epoch.
-                offset = await self._send_to_relay(group, write, batches, checked_revision)
+                offset = await self._send_to_relay(sender, group, write, batches, checked_revision)
             if offset:
                 group.set_outcome(offset)
                 return
@@ -230,27 +258,29 @@ class _LiveQueue(CommitQueue):
             asyncio.get_running_loop().call_later(_LOCK_POLL_INTERVAL, next_group.is_nonempty.set)
 
     async def _send_to_relay(
-        self, group: Group, write: SegmentWrite, batches: Sequence[Batch], checked_revision: int
+        self, sender: _Sender, group: Group, write: SegmentWrite, batches: Sequence[Batch], checked_revision: int
     ) -> int:
         """Return the offset, or 0 if a deletion above `checked_revision` may conflict with a batch."""
-        if self._epoch is None or read_clock() > self._epoch_usable_until:
-            self._epoch = await start_epoch(self._etcd, self._epoch)
-        self._epoch_usable_until = 0.0  # After a failure, this group's commit must not acknowledge the next group.
+        if sender.epoch is None or read_clock() > sender.epoch_usable_until:
+            sender.epoch = await start_epoch(self._etcd, sender.epoch)
+        sender.epoch_usable_until = 0.0  # After a failure, this group's commit must not acknowledge the next group.
         await self._clock.read_time()
-        timing = self._waited_seconds, read_clock() - group.last_arrival_time
+        is_paced = sender is self._first_sender
+        timing = self._waited_seconds if is_paced else 0.0, read_clock() - group.last_arrival_time
         start_ms = min(filter(None, find_conflict_starts(batches, self._clock)), default=0)
         request = AppendRequest(
-            self._epoch, write.segment, memoryview(write.content), *timing, start_ms, checked_revision
+            sender.epoch, write.segment, memoryview(write.content), *timing, start_ms, checked_revision
         )
-        response, send_time = await self._relay.send_request(request, self._get_deadline(batches))
+        response, send_time = await sender.relay.send_request(request, self._get_deadline(batches))
         if response.offset == 0:
             return 0
         if response.offset is None:
-            raise CommitRejectedError(f"epoch {self._epoch.epoch_id} ended before its commit")
+            raise CommitRejectedError(f"epoch {sender.epoch.epoch_id} ended before its commit")
         now = read_clock()
-        self._epoch, self._epoch_usable_until = Epoch(self._epoch.epoch_id, response.offset), now + _MAX_EPOCH_AGE
-        self._next_commit_time = send_time + response.next_commit_delay
-        self._paced_until = now + response.paced_seconds
+        sender.epoch, sender.epoch_usable_until = Epoch(sender.epoch.epoch_id, response.offset), now + _MAX_EPOCH_AGE
+        if is_paced:
+            self._next_commit_time = send_time + response.next_commit_delay
+            self._paced_until = now + response.paced_seconds
         return response.offset
 
 
