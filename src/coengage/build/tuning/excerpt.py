@@ -33,7 +33,7 @@ from coengage.retrieval.graph_reads import read_degrees, read_ids, read_lists, r
 
 PLACEHOLDER_COUNT = 1 << 21  # Two of a query's 2,000 candidates share one about once. A smaller graph keeps all items.
 
-Step = Callable[[Store], Any]
+Step = Callable[..., Any]  # A task's function, whose first argument is the Store.
 
 
 class LostVersionError(Exception):
@@ -192,15 +192,16 @@ def _write_table(store: Store, number: int, encode: Step) -> FileReference:
     return store.write_arrays(f"tuning-excerpt/{number}", encode(store))
 
 
-def _run_step(store: Store, steps: Sequence[Step], task: int) -> Any:
+def _run_step(store: Store, inputs: tuple[Sequence[Step], dict[str, Any]], task: int) -> Any:
+    steps, shared_arguments = inputs
     try:
-        return steps[task](store)
+        return steps[task](store, **shared_arguments)
     except UnavailableError as error:
         return LostVersionError(str(error))
 
 
-def _run_steps(executor: Executor, name: str, steps: Sequence[Step]) -> list[Any]:
-    results = executor.run_stage(name, _run_step, steps, len(steps))
+def _run_steps(executor: Executor, name: str, steps: Sequence[Step], **shared_arguments: Any) -> list[Any]:
+    results = executor.run_stage(name, _run_step, (steps, shared_arguments), len(steps))
     for result in results:
         if isinstance(result, LostVersionError):
             raise result
@@ -210,14 +211,14 @@ def _run_steps(executor: Executor, name: str, steps: Sequence[Step]) -> list[Any
 def write_excerpt(executor: Executor, version: Manifest, user_ids: FileReference, item_ids: FileReference) -> Manifest:
     """The files are those of `write_replayed_ids`. Raise LostVersionError if no node has a file of `version`."""
 
-    def list_steps(function: Callable[..., Any], name: str, **arguments: Any) -> list[Step]:
+    def list_steps(function: Step, name: str, **arguments: Any) -> list[Step]:
         return [partial(function, file=file, **arguments) for file in version.serving_files if f"/{name}/" in file.name]
 
     user_steps = list_steps(_find_nodes, "user-ids", table_name="user_ids", id_file=user_ids)
     item_steps = list_steps(_find_nodes, "item-ids", table_name="item_ids", id_file=item_ids)
     nodes = _run_steps(executor, "tune-ids", user_steps + item_steps)
     users, items = sorted(nodes[: len(user_steps)], key=lambda ids: ids.indexes.start), nodes[len(user_steps) :]
-    histories = _run_steps(executor, "tune-histories", list_steps(_select_histories, "user-lists", users=users))
+    histories = _run_steps(executor, "tune-histories", list_steps(_select_histories, "user-lists"), users=users)
     *first_indexes, user_count = compute_offsets([ids.node_count for ids in users]).tolist()
     steps = list_steps(_write_item_map, "common", user_count=user_count, items=items, histories=histories)
     [(map_file, common, item_count)] = _run_steps(executor, "tune-items", steps)
