@@ -131,12 +131,12 @@ class EventEncoder:
     def __init__(self, manifest: Manifest, event_weights: Mapping[str, float]) -> None:
         """Events have the version's weights. `event_weights` adds the types that the version lacks."""
         self._manifest, version_weights = manifest, manifest.event_weights
-        names, weights = zip(*{**event_weights, **version_weights}.items(), strict=True)
-        zeros = np.zeros(len(names), np.int64)
+        weights = {**event_weights, **version_weights}
+        names, zeros = list(weights), np.zeros(len(weights), np.int64)
         fingerprints = compute_fingerprints(zeros.astype(np.uint64), names, np.arange(len(names)), zeros)
         self._types = {
             name: (weight / get_weight_unit(version_weights), get_type_mask(name, version_weights), fingerprint)
-            for name, weight, fingerprint in zip(names, weights, fingerprints, strict=True)
+            for (name, weight), fingerprint in zip(weights.items(), fingerprints, strict=True)
         }
         # Whether the build or this server has skipped an event for its type.
         self.has_unknown_types = any(event_weights.get(name, 0) > 0 for name in manifest.ignored_event_counts)
