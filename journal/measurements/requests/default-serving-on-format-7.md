@@ -12,7 +12,7 @@ default settings, routing clients and 1.85 events per request. Each commit built
 | 3 | 53f2f02 | 5.6 / 32.0 | 15,282 | 49.3, 13.4, 2.8 | 16 |
 | 3 | a63471c6 | 8.2 / 32.9 | 14,665 | 52.2, 13.2, 2.9 | 0.2 |
 
-**A graph that fits is probably served more slowly than before.** Leaving out the second pair, whose host took CPU time away, a response costs 3 to 10 µs more in the
+[The last section](#the-cause) corrects the following. **A graph that fits is probably served more slowly than before.** Leaving out the second pair, whose host took CPU time away, a response costs 3 to 10 µs more in the
 request process, and the median latency is higher. The ranges of all three runs overlap. The limit is [15.5 µs](request-roofline.md) without fusion and ingest.
 
 The cause is not isolated. The candidates are different tuned values, the decoding of 4-byte entries and binary IDs, and the admission rule's accounting.
@@ -20,3 +20,45 @@ Above 70% of a core the batch interval doubles, which would turn a small rise in
 
 The first start, import and build with a cold kernel cache also took longer: 354 s against 310, and in an aborted pair over 330 s against 207. The new kernels'
 compilation is the suspect, because a [steady-state build](../build/steady-state-build.md) takes less CPU time than before.
+
+## The cause
+
+Three more alternating runs of 5 s on an AMD EPYC, with under 2 s of vCPU wait each:
+
+| Requests/s | Commit | p50, ms | Responses per CPU-second | µs in the request process |
+| --- | --- | --- | --- | --- |
+| 60,000 | 53f2f02 | 2.2, 2.4, 2.4 | 13,266, 12,750, 12,734 | 54.6, 57.0, 57.0 |
+| 60,000 | 983d3147 | 2.4, 2.4, 2.6 | 12,835, 12,757, 12,439 | 57.8, 58.0, 59.7 |
+| 100,000 | 53f2f02 | 12.4, 22.4, 16.7 | 14,650, 13,949, 14,390 | 50.9, 53.5, 51.5 |
+| 100,000 | 983d3147 | 8.0, 14.4, 15.7 | 14,653, 13,929, 13,773 | 52.1, 55.0, 55.2 |
+
+- **The latency was no regression.** 100,000 requests/s put each process near 70% of a core, from which both commits doubled the batch interval up to 16 ms. The host's speed decided
+  the side. Those intervals saved little: 4 to 7 times the batch size took 3 to 6 µs off a response. An interval now doubles only if that adds a third to the idle time:
+  from 70, 81 and 91% of a core.
+- **The request process cost 2 to 7% more.** Both commits tuned the same values, and a plain request takes no hop. The engine alone was 3% slower, and the only function that grew by
+  more than 1% of the profile was the writing of IDs, which now decodes them. We didn't isolate the remainder.
+
+### The engine
+
+Both graphs of 3M nodes had their tuned network, with files and live tables on huge pages, and batches of 24. The variants took turns on one core of an overloaded Ice Lake machine. Each figure is
+one run's ratio of medians, over 40 or 80 slices of 6,000 requests. All variants of the new files returned the same bytes for 3,000 requests.
+
+| Change | Against | CPU time |
+| --- | --- | --- |
+| 983d3147 | 53f2f02 | 1.03, 1.01, 1.04, 1.03 |
+| Prefetches into L2 instead of L1 | 983d3147 | 0.99 |
+| **Counters and IDs prefetched inside the loops that use them; a vector pass instead of the tie loop; one branch less** | 983d3147 | 0.97, 0.93, 0.94 |
+| The same | 53f2f02 | 0.98, 0.97, 0.95, 0.97 |
+| Also the next request's lists and queues, prefetched between the blocks of the summation | The row above | 1.07 |
+
+The chosen changes were not timed one by one. In the profiles, against the unchanged functions, the counters gave about half of the gain, and the IDs about a third.
+The last row [failed as before](request-roofline.md#what-did-not-work): the stall only moved into the summation.
+
+### What stands in the way of twice the rate
+
+27,000 responses per CPU-second allow 37 µs for all processes, and the cluster takes about 70. Without any ranking or formatting, Linux, Python and the main process would still take over 40:
+in one local profile of 0.5.1 and one of 983d3147, kernels had 48% of the request process, Linux 28 to 34% and Python 14 to 18%.
+
+Within the engine, the counters and other features of the 256 candidates take about 22%, list and queue reads 20%, IDs and JSON 17%, the summation 17%, selection 10% and the network 5%.
+Cache misses dominate the first three: about 700 lines, at 18 to 29 ns each on that machine. So the next gains need fewer misses or fewer system calls, and not faster arithmetic:
+a smaller counter, no counter read for an item that has none, and several requests per `recv` and `send`.
