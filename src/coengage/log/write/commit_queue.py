@@ -1,10 +1,11 @@
 """Group commit: the batches that arrive during one commit share the next."""
 
 import asyncio
+import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple, NoReturn, TypeAlias
+from typing import NoReturn, TypeAlias
 
 import pyarrow as pa
 import structlog
@@ -22,7 +23,8 @@ BACKLOG_BYTES = 2 * _FULL_GROUP_BYTES
 logger = structlog.get_logger(__name__)
 
 
-class Batch(NamedTuple):
+@dataclass(slots=True)
+class Batch:
     """The rows of one request. Small requests share a table, because each call of Arrow costs more than their rows."""
 
     table: pa.Table
@@ -45,11 +47,12 @@ class Batch(NamedTuple):
 
 
 def concatenate_batches(batches: Sequence[Batch]) -> pa.Table:
-    runs: list[tuple[pa.Table, int, int]] = []
-    for table, row_range, *_ in batches:
-        is_adjacent = runs and runs[-1][0] is table and runs[-1][2] == row_range.start
-        runs.append((table, runs.pop()[1] if is_adjacent else row_range.start, row_range.stop))
-    return concatenate_events(table.slice(start, end - start) for table, start, end in runs)
+    tables, first = [], batches[0]
+    for batch, following in itertools.zip_longest(batches, batches[1:]):
+        if not following or following.table is not batch.table or following.row_range.start != batch.row_range.stop:
+            tables.append(batch.table[first.row_range.start : batch.row_range.stop])
+            first = following
+    return concatenate_events(tables)
 
 
 @dataclass

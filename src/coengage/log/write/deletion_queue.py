@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NoReturn
 
 import numpy as np
@@ -121,7 +122,7 @@ def _create_records(batches: Sequence[Batch], times: Sequence[int], events: pa.T
         deletions = create_deletions(batch.rows["user_id"], hash_key)
         deletions = add_future_events(deletions, _select_users(events, batch), hash_key)
         deletions = deletions.append_column("acknowledged_at", pa.repeat(time_ms, len(deletions)))
-        return batch._replace(table=deletions, row_range=range(len(deletions)))
+        return replace(batch, table=deletions, row_range=range(len(deletions)))
 
     return list(map(convert_batch, batches, times))
 

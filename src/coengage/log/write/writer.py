@@ -42,6 +42,7 @@ from coengage.transport.files.client import FileClient
 MAX_BATCH_AGE, MAX_BACKFILL_AGE, MAX_RETRACTION_AGE = 10.0, 60.0, 55.0
 _MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which would delay the relay's commit.
 _MAX_INLINE_BYTES = 1 << 20  # Larger groups are encoded in a thread.
+_MANY_BATCHES, _ARRIVAL_GAP = 100, 0.015  # After such a group, an unpaced commit waits for a gap between arrivals.
 _LOCK_POLL_INTERVAL = 0.05
 _MIN_COMMIT_SECONDS = 1.5  # A deferred batch with less time is refused, because its group would share its deadline.
 
@@ -172,6 +173,13 @@ def _create_stall_check(deletion_markers: MarkerStore, batches: Sequence[Batch])
     return StalledEventCheck(deletion_markers, start_times, lambda index: batches[index].rows)
 
 
+async def _wait_for_arrival_gap(group: Group, deadline: float) -> None:
+    while not group.is_full.is_set():
+        if (delay := min(group.last_arrival_time + _ARRIVAL_GAP, deadline) - read_clock()) < 0.001:
+            return
+        await wait_for_event(group.is_full, delay)
+
+
 @dataclass
 class _Sender:
     """Has one request at a time. Its epoch makes a retry at another relay idempotent."""
@@ -190,6 +198,7 @@ class _LiveQueue(CommitQueue):
         self._etcd, self._clock = deletion_markers.etcd, deletion_markers.clock
         self._paced_until = self._next_commit_time = 0.0
         self._waited_seconds = 0.0  # For the commit interval, or 0 if the group filled.
+        self._last_batch_count = 0
 
     async def run(self) -> NoReturn:
         rotations = range(1, len(self._config.cluster.storage_nodes))
@@ -215,7 +224,9 @@ class _LiveQueue(CommitQueue):
         delay = (self._next_commit_time - now) % self._config.log.commit_interval if now < self._paced_until else 0.0
         if delay:
             await wait_for_event(group.is_full, delay)
-        self._waited_seconds = 0.0 if group.is_full.is_set() else delay
+        elif self._last_batch_count >= _MANY_BATCHES:  # Their clients are now sending their next batches.
+            await _wait_for_arrival_gap(group, now + self._config.log.commit_interval / 2)
+        self._waited_seconds, self._last_batch_count = 0.0 if group.is_full.is_set() else delay, len(group.batches)
 
     async def _save_group(self, group: Group, sender: _Sender | None = None) -> None:
         sender, checked_revision = sender or self._first_sender, 0

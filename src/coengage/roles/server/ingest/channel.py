@@ -26,7 +26,7 @@ from coengage.roles.server.runtime.frames import FrameProtocol
 
 ORIGIN_HEADERS = WRITE_ID_HEADER.lower().encode(), CALL_TIME_HEADER.lower().encode()
 _HEADER_NAMES = b"content-type", b"content-encoding", *ORIGIN_HEADERS
-_MESSAGE_INTERVAL = 0.004
+_MESSAGE_INTERVAL = 0.008
 _FULL_MESSAGE_BYTES = 1 << 16
 _WRITE_OVERHEAD_BYTES = 2 << 10
 

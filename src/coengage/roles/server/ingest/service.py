@@ -28,7 +28,7 @@ from coengage.roles.server.runtime.metrics import Counter, SharedMetrics
 
 _EVENTS_PATH = "/v1/events"
 _MAX_COMBINED_BODY_BYTES = 1 << 18
-_DECODING_INTERVAL = 0.004
+_DECODING_INTERVAL = 0.008
 
 
 class _BodyOptions(NamedTuple):
