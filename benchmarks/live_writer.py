@@ -97,6 +97,8 @@ def main(item_count, user_count, period_count, event_count, chunk_length, thread
                     write_events = writer.prepare_events(events, now_ms, 0, thread_count)
                 with count_time(times, "write"):
                     write_events()
+                with count_time(times, "merge"):
+                    writer.tables.merge_counters()
             report = {name: round(value / (len(starts) * chunk_length)) for name, value in times.items()}
             memory = psutil.Process().memory_info()
             report |= {

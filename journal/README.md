@@ -55,6 +55,7 @@ and link its successor from its first paragraph.
 ### Live
 
 - [The active pool and the live state](decisions/live/active-pool.md)
+- [Shards exchange changed words](decisions/live/changed-words.md)
 - [The origin of time decay](decisions/live/decay-origin.md)
 - [A fixed ring of events, and writer threads](decisions/live/event-ring.md)
 - [Item queues, and the influence of new accounts](decisions/live/item-queues.md)

@@ -142,3 +142,13 @@ def test_items_leave_a_graph_of_release_0_4():
     own_items = all_items - set(recommender.recommend(remaining_user, count=1000).items)
     recommender.delete_users(user_ids)
     assert set() < get_scores(recommender).keys() == own_items < all_items
+
+
+def test_more_deleted_items_than_the_table_holds_set_the_flag(monkeypatch):
+    monkeypatch.setattr("coengage.live.removed_items._MAX_WORD_COUNT", 64)
+    recommender = fit_events(
+        create_events(["first"], list_ids("first", 40)) + create_events(["second"], list_ids("second", 40))
+    )
+    for user_id, is_degraded in ("first", False), ("second", True):
+        recommender.delete_users([user_id])
+        assert recommender.recommend("visitor").pool_degraded is is_degraded

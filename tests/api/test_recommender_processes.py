@@ -48,7 +48,7 @@ def test_child_that_is_forked_during_a_call_can_use_the_model(model, monkeypatch
 
     use_model()
     has_started, has_forked = threading.Event(), threading.Event()
-    for owner, name in (model._engine.engines[0], "_rank_message"), (model._engine._writers[0], "prepare_hides"):
+    for owner, name in (model._engine.engines[0], "_rank_message"), (model._engine.writers[0], "prepare_hides"):
         monkeypatch.setattr(owner, name, functools.partial(call_slowly, getattr(owner, name)))
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(getattr(model, method), "tent")

@@ -186,9 +186,9 @@ MUTATIONS = {
     ),
     "ignored_broadcast": Mutation(
         "broadcast",
-        "roles/server/feed/table_exchange.py",
-        "await self._apply_frame(frame)\n        if not frame.is_last",
-        "if not frame.is_last",
+        "live/frame_reader.py",
+        "for section in frame.sections:",
+        "for section in frame.sections if frame.is_snapshot else ():",
     ),
     "unreported_broadcast_lag": Mutation(
         "broadcast",

@@ -1,15 +1,10 @@
 """What takes the live state's memory, and the flag for whatever did not fit."""
 
-import tracemalloc
-
 from coengage.core.memory_division import LiveLimits
-from coengage.live.writer import LiveWriter
 from coengage.retrieval.completeness import CompletenessCheck
-from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import U2U2I, Request
-from tests.support.allocations import trace_allocations
-from tests.support.live_events import NOW_MS, create_deletions
-from tests.support.serving_files import create_catalog_graph, write_graph
+from tests.support.live_events import NOW_MS
+from tests.support.serving_files import create_catalog_graph
 
 SMALL_RING = {"live_limits": LiveLimits(max_ring_bytes=0)}
 CAMPING = [b"category:camping"]
@@ -21,19 +16,6 @@ def create_graph_with_users(user_ids):
     graph = create_catalog_graph()
     graph.histories |= {user_id: [("item-0", 1, 0)] for user_id in user_ids}
     return graph
-
-
-def test_single_deletions_retain_only_their_activities(tmp_path):
-    user_ids = [f"deleted-{number}" for number in range(100)]
-    engine = LocalEngine(write_graph(create_graph_with_users(user_ids), tmp_path), tmp_path)
-    writer, sizes = LiveWriter(engine.engines[0].shard, {}), []
-    with trace_allocations():
-        for offset, user_id in enumerate(user_ids, 1):
-            writer.apply_deletions(create_deletions([user_id], offset))
-            writer.tables.resolve_removals()
-            writer.tables.complete_offset(offset)
-            sizes.append(tracemalloc.get_traced_memory()[0])
-    assert sizes[-1] - sizes[0] < 1 << 20
 
 
 def test_events_that_the_version_has_read_take_no_event_memory(deploy):

@@ -7,7 +7,7 @@ import pytest
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.ids import hash_ids
-from coengage.live.pool import OWNER_MASK
+from coengage.live.pool_updates import OWNER_MASK
 from coengage.retrieval.requests import U2I2I, Request
 from tests.retrieval.test_replica_equality import POOL_REQUESTS, apply_events, create_engine  # noqa: F401
 from tests.support.live_events import NOW_MS, create_deletions
@@ -23,12 +23,7 @@ def test_deletion_keeps_the_entries_of_an_equal_owner_in_another_queue(create_en
     assert json.loads(engine.recommend(POOL_REQUESTS[:1], NOW_MS)[0])["items"] == [active_id]
 
 
-SHARED_ITEMS_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="owners-1: a queue has 30 bits of a user's hash"
-)
-
-
-@pytest.mark.parametrize("deleted_item", ["item-2", pytest.param("item-1", marks=SHARED_ITEMS_MARK)])
+@pytest.mark.parametrize("deleted_item", ["item-2", "item-1"])
 def test_deletion_keeps_the_item_queue_entry_of_an_equal_owner(create_engine, deleted_item):  # noqa: F811
     active_id, deleted_id, engine = "visitor-13167", "visitor-109110", create_engine()
     apply_events(engine, [(deleted_id, deleted_item), (deleted_id, "item-0")], NOW_MS)

@@ -1,8 +1,12 @@
 """A user who was active in the last 60 seconds is a user-to-user source, or the response reports degradation."""
 
+import pytest
+
+from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import U2I2I, U2U2I
+from tests.retrieval.conftest import Deployment
 from tests.support.live_events import NOW_MS, create_events
-from tests.support.serving_files import Graph, create_catalog_graph
+from tests.support.serving_files import Graph, create_catalog_graph, write_graph
 
 SINGLE_CLUSTER = Graph(
     [], {"reader": []} | {f"user-{number}": [] for number in range(3000)}, cluster_count=1, branch_count=1
@@ -104,3 +108,11 @@ def test_wrong_acknowledgement_time_hides_nobody(deploy):
     ]
     deployment.engine.apply_events(create_events(rows), NOW_MS, NOW_MS - 5000)
     assert draw_items(deployment, [0]) == {"new-0", "new-1"}
+
+
+@pytest.mark.parametrize("shard_count", [10, 20, 40])
+def test_every_active_user_is_drawn_with_any_shard_count(tmp_path, shard_count):
+    """Ten shards have unequal numbers of stripes. With over 16, a request draws from only some."""
+    deployment = Deployment(LocalEngine(write_graph(SINGLE_CLUSTER, tmp_path, shard_count), tmp_path))
+    deployment.send_events(events := create_distinct_engagements(1000))
+    assert draw_items(deployment, range(61)) == {item_id for _, item_id in events}

@@ -7,7 +7,7 @@ import pytest
 
 from coengage.config.ranking import RankingConfig
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import FALLBACK, U2U2I, Request
+from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from tests.support.live_events import NOW_MS, create_deletions, create_events
 from tests.support.serving_files import Graph, write_graph
 
@@ -36,24 +36,11 @@ def apply_events(engine, events, now_ms):
 
 
 @pytest.mark.parametrize(("seed", "step_ms"), list(enumerate([0, 1000, 5000, 20_000])))
-def test_pool_after_deletions_equals_one_without_those_users(create_engine, seed, step_ms):
-    engine, reference, generator = create_engine(), create_engine(), random.Random(seed)
-    deleted_users = [f"user-{number}" for number in generator.sample(range(300), 150)]
-    for events, now_ms in generate_log(generator, step_ms):
-        apply_events(engine, events, now_ms)
-        apply_events(reference, [event for event in events if event[0] not in deleted_users], now_ms)
-    for start in range(0, 150, 30):
-        engine.apply_deletions(create_deletions(deleted_users[start : start + 30]), now_ms)
-    assert engine.recommend(POOL_REQUESTS, now_ms) == reference.recommend(POOL_REQUESTS, now_ms)
-
-
-@pytest.mark.parametrize("history_length", [64, 512, 1024])
-def test_deletion_keeps_other_users_entries_that_have_left_the_history(create_engine, monkeypatch, history_length):
-    monkeypatch.setattr("coengage.live.table_layout.MAX_POOL_HISTORY_LENGTH", history_length)
+def test_deletion_removes_only_its_users_pool_entries(create_engine, seed, step_ms):
     engine, deleted_users = create_engine(), [f"user-{number}" for number in range(150)]
     engine.set_ranking(RankingConfig(probe_weight=0))
     deleted_items, other_items = set(), set()
-    for events, now_ms in generate_log(random.Random(history_length), 5000):
+    for events, now_ms in generate_log(random.Random(seed), step_ms):
         apply_events(engine, events, now_ms)
         for user_id, item_id in events:
             (deleted_items if user_id in deleted_users else other_items).add(item_id)
@@ -73,3 +60,13 @@ def test_tied_new_items_trend_in_the_same_order(create_engine, item_count):
         apply_events(engine := create_engine(), events, NOW_MS)
         responses.append(json.loads(engine.recommend([Request(sources=FALLBACK)], NOW_MS)[0])["items"])
     assert responses[0] == responses[1] and len(responses[0]) >= min(item_count, 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal-32: a queue keeps no replaced entries")
+def test_deletion_restores_the_entry_that_its_users_had_replaced(create_engine):
+    engine, deleted_ids = create_engine(), [f"deleted-{number}" for number in range(2000)]
+    apply_events(engine, [("remaining", "item-0"), ("remaining", "item-1")], NOW_MS - 5000)
+    apply_events(engine, [(user_id, item_id) for user_id in deleted_ids for item_id in ("item-0", "item-2")], NOW_MS)
+    engine.apply_deletions(create_deletions(deleted_ids), NOW_MS)
+    [response] = engine.recommend([Request(seed_items=[b"item-0"], sources=U2I2I)], NOW_MS)
+    assert json.loads(response)["items"] == ["item-1"]

@@ -11,8 +11,8 @@ from tests.support.cluster import LocalCluster
 from tests.support.version_traffic import generate_group_events
 
 COMPILE_SCRIPT = (
-    "from coengage.jit.compile import get_declared_types; from coengage.live.pool import clear_pool; "
-    "clear_pool.compile(get_declared_types(clear_pool))"
+    "from coengage.jit.compile import get_declared_types; from coengage.live.changes import take_changes; "
+    "take_changes.compile(get_declared_types(take_changes))"
 )
 
 
@@ -46,23 +46,23 @@ import asyncio, subprocess, sys
 from unittest.mock import AsyncMock
 from coengage.config import Config
 from coengage.jit.compile import get_declared_types
-from coengage.live.pool import clear_pool
+from coengage.live.changes import take_changes
 from coengage.roles.server.processes import kernel_compiler
 from coengage.roles.server import node
 node._run_server = AsyncMock()
 asyncio.run(node.run_node(Config(node=dict(data_directory={str(tmp_path)!r})), None))
 print(kernel_compiler.can_fill_kernel_cache())
 subprocess.run([sys.executable, "-c", {COMPILE_SCRIPT!r}], check=True)
-clear_pool.compile(get_declared_types(clear_pool))
-print(len(clear_pool.stats.cache_hits))
+take_changes.compile(get_declared_types(take_changes))
+print(len(take_changes.stats.cache_hits))
 """
     assert run_script(script, NUMBA_CACHE_DIR=f"{os.devnull}/kernels") == ["True", "1"]
 
 
 def test_kernel_of_another_cpu_does_not_count_as_compiled(tmp_path):
     script = (
-        "from coengage.retrieval.warmup import clear_pool, is_compiled; "
-        f"print(is_compiled(clear_pool)); {COMPILE_SCRIPT}"
+        "from coengage.retrieval.warmup import take_changes, is_compiled; "
+        f"print(is_compiled(take_changes)); {COMPILE_SCRIPT}"
     )
     generic_cpu = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""}
     outputs = [run_script(script, NUMBA_CACHE_DIR=str(tmp_path), **cpu) for cpu in (generic_cpu, {}, {}, generic_cpu)]

@@ -1,4 +1,4 @@
-"""The feeds of several servers, whose activities pass through real sockets."""
+"""The feeds of several servers, whose changes pass through real sockets."""
 
 import asyncio
 import contextlib
@@ -16,13 +16,13 @@ from coengage.core.clock import read_clock
 from coengage.core.memory_division import LiveLimits
 from coengage.core.rows import Rows
 from coengage.core.slots import compute_slot
-from coengage.live import activity_log
+from coengage.live import frame_writer
 from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from coengage.roles.server.feed import live_feed
-from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, ActivityService
 from coengage.roles.server.feed.resources import FeedResources
+from coengage.roles.server.feed.table_sender import TABLES_PATH, TableService
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, LoadedVersion, VersionLocation
 from tests.support.live_events import NOW_MS, create_deletions, create_events
@@ -37,10 +37,10 @@ SECOND_SHARD_USERS = [
 
 
 class Server:
-    """A feed, and its view of the other servers. Every third read of the other shard's item IDs fails."""
+    """A feed, and its view of the other servers."""
 
     def __init__(self, cluster, shard, directory, now_ms=NOW_MS):
-        self.cluster, self.now_ms, service = cluster, now_ms, ActivityService()
+        self.cluster, self.now_ms, service = cluster, now_ms, TableService()
         directory.mkdir()
         (directory / "live").touch()
         (directory / "freshness").write_bytes(bytes(FRESHNESS_BYTES))
@@ -67,7 +67,7 @@ class Server:
             asyncio,
         )
         self.feed, application = live_feed.LiveFeed(writable, resources), web.Application()
-        application.router.add_get(ACTIVITIES_PATH, service.handle_subscription)
+        application.router.add_get(TABLES_PATH, service.handle_subscription)
         self.http = HttpServer(application)
 
     def get_addresses(self, version, shard):
@@ -116,8 +116,7 @@ class Cluster:
 @pytest.fixture
 async def cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(live_feed, "_MAX_INLINE_EVENTS", len(USERS))
-    monkeypatch.setattr(activity_log, "MAX_FRAME_LENGTH", 50)
-    monkeypatch.setattr(activity_log, "MAX_FRAME_BLOCK_COUNT", 3)
+    monkeypatch.setattr(frame_writer, "MAX_SECTION_LENGTH", 1024)
     async with aiohttp.ClientSession() as session, contextlib.AsyncExitStack() as stack:
         yield Cluster(tmp_path, session, stack)
 
@@ -187,24 +186,7 @@ async def test_missing_stream_degrades_the_pool_but_does_not_delay_readiness(clu
     assert server.loaded.is_pool_degraded()
 
 
-async def test_late_subscriber_gets_the_last_minute_and_a_sample_of_older_counts(cluster, monkeypatch):
-    monkeypatch.setattr(activity_log, "COMPLETE_ACTIVITY_COUNT", 10)
-    sender, users, later_ms = await cluster.start_server(1), SECOND_SHARD_USERS, NOW_MS + 62_000
-    await sender.apply_log([create_chunk(["large"], 1, users[:1200]), create_chunk(["small"], 2, users[:400])], 2)
-    sender.now_ms = later_ms
-    await sender.apply_log([], 3)
-    events = [(user_id, item_id) for user_id in users[1200:1260] for item_id in ("seed", f"own-{user_id}")]
-    await sender.apply_log([LogChunk(events=create_events(events, offset=4, acknowledged_at=later_ms))], 4)
-    receiver = await cluster.start_server(0)
-    receiver.now_ms = later_ms
-    await receiver.wait_for_streams(4)
-    assert receiver.get_trending_scores() == pytest.approx(sender.get_trending_scores(), rel=0.02)
-    assert set(receiver.recommend(seed_items=[b"seed"], sources=U2U2I)["items"]) == {
-        item_id for _, item_id in events[1::2]
-    }
-
-
-async def test_every_activity_is_sent_once_although_stripes_repeat_a_range_of_offsets(cluster):
+async def test_every_event_counts_once_although_stripes_repeat_a_range_of_offsets(cluster):
     """The tailer reads a large merged segment one stripe at a time."""
     sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
     await sender.apply_log([], 1)
@@ -216,33 +198,3 @@ async def test_every_activity_is_sent_once_although_stripes_repeat_a_range_of_of
     await receiver.wait_for_streams(4)
     for server in (sender, receiver):
         assert server.loaded.local_shard.live.counters.items.values["user_count"].sum() == 40 * len(offsets)
-
-
-async def test_sampling_may_leave_no_activity_of_an_offset(cluster, monkeypatch):
-    monkeypatch.setattr(activity_log, "COMPLETE_ACTIVITY_COUNT", 0)
-    sender, later_ms = await cluster.start_server(1), NOW_MS + 62_000
-    for offset in range(1, 5):
-        await sender.apply_log([create_chunk(["old"], offset, SECOND_SHARD_USERS[offset:][:1])], offset)
-    receiver = await cluster.start_server(0)
-    sender.now_ms = receiver.now_ms = later_ms
-    await sender.apply_log([], 4)
-    await sender.apply_log([create_chunk(["seed", "new"], 5, SECOND_SHARD_USERS[:1], acknowledged_at=later_ms)], 5)
-    await receiver.wait_for_streams(5)
-    assert receiver.recommend(seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]
-
-
-async def test_backlog_of_small_blocks_is_split_into_frames(cluster):
-    sender = await cluster.start_server(1)
-    for offset in range(1, 9):
-        await sender.apply_log([create_chunk(["trend"], offset, SECOND_SHARD_USERS[offset:][:1])], offset)
-    assert sender.feed._writer.tables.activity_log.read_frame(1).end_offset == 4
-    await (receiver := await cluster.start_server(0)).wait_for_streams(8)
-    assert receiver.loaded.local_shard.live.counters.items.values["user_count"].sum() == 8
-
-
-async def test_events_without_an_effect_are_not_broadcast(cluster):
-    sender, users = await cluster.start_server(1), SECOND_SHARD_USERS[:5]
-    await sender.apply_log([create_chunk(["ignored"], 1, users, event_type="unknown")], 1)
-    await sender.apply_log([create_chunk(["trend"], 2, users, event_type=name) for name in ("unknown", "click")], 2)
-    frame = sender.feed._writer.tables.activity_log.read_frame(0)
-    assert len(frame.activities) == len(users) * activity_log.ACTIVITY_BYTES.itemsize

@@ -21,6 +21,7 @@ from tests.support.attribute_columns import add_attribute_columns
 from tests.support.attribute_reference import create_attributes
 from tests.support.live_events import NOW_MS, create_hides
 from tests.support.serving_files import write_graph
+from tests.support.waiting import wait_until_async
 
 # ruff: noqa: F811
 MIB = 1 << 20
@@ -107,8 +108,17 @@ async def test_peer_is_degraded_only_if_every_replica_has_dropped_events(cluster
     if has_complete_replica:
         await (await cluster.start_server(1)).apply_log(chunks, 1)
     await (peer := await cluster.start_server(0)).wait_for_streams(1)
-    response = peer.recommend(seed_items=[b"seed"], sources=U2U2I)
-    assert (response["items"], response["pool_degraded"]) == (["new"] * has_complete_replica, not has_complete_replica)
+
+    async def has_expected_response():
+        await peer.apply_log([], 1)
+        response = peer.recommend(seed_items=[b"seed"], sources=U2U2I)
+        assert response["items"] or response["pool_degraded"]
+        return (response["items"], response["pool_degraded"]) == (
+            ["new"] * has_complete_replica,
+            not has_complete_replica,
+        )
+
+    await wait_until_async(has_expected_response, "the best replica's tables")
 
 
 async def test_registered_and_hidden_ids_are_not_event_bytes(cluster):
@@ -170,6 +180,5 @@ def test_item_queues_are_allocated_with_the_live_state(tmp_path):
     with contextlib.closing(SharedFile("live")) as live_file:
         shard = Shard(write_graph(GRAPH, tmp_path), 0, tmp_path, live_file.path)
         initial_size = live_file.get_allocated_size()
-        for array in (shard.live.item_queues.words, shard.live.item_queues.stamps):
-            array.values.fill(1)
+        shard.live.item_queues.words.values.fill(1)
         assert live_file.get_allocated_size() == initial_size

@@ -5,7 +5,7 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 from coengage.config.serving import ServingConfig
-from coengage.roles.server.feed.activity_streams import ActivityStream
+from coengage.roles.server.feed.table_stream import TableStream
 from coengage.roles.server.versions import version_loader
 from tests.server.test_live_feed import cluster  # noqa: F401
 from tests.support.waiting import wait_until_async
@@ -36,7 +36,7 @@ async def test_resumed_stream_is_not_unreachable_before_its_first_attempt(cluste
 
     await wait_until_async(is_ready, "an unreachable shard")
     receiver.feed.pause()
-    monkeypatch.setattr(ActivityStream, "_receive_from", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(TableStream, "_follow_replica", lambda *_: asyncio.Event().wait())
     await cluster.start_server(1)
     receiver.feed.resume(1)
     await receiver.apply_log([], 1)
@@ -59,7 +59,7 @@ async def test_peer_that_has_not_started_its_replay_is_reachable(cluster, monkey
     await receiver.apply_log([], 1)
 
     async def has_subscribed():
-        return sender.feed.exchange._sender.transports or receiver.feed.exchange._streams[0].is_unreachable
+        return sender.feed.exchange._sender.subscribers or receiver.feed.exchange._streams[0].is_unreachable()
 
     await wait_until_async(has_subscribed, "the answer to the subscription")
     assert receiver.loaded.is_pool_degraded()

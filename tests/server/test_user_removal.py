@@ -1,26 +1,22 @@
 """Deletions and unknown event types in the feeds of several servers, across failovers, restarts and rollbacks."""
 
+import asyncio
 import dataclasses
 import json
 import random
+import threading
 
-import numpy as np
-import pyarrow as pa
 import pytest
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.clock import read_clock
-from coengage.core.ids import hash_ids
 from coengage.core.slots import compute_slot
-from coengage.live import activity_log
-from coengage.live.pool import OWNER_MASK
-from coengage.live.table_writer import TableWriter
 from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from tests.server import test_live_feed
-from tests.server.test_live_feed import SECOND_SHARD_USERS, create_chunk
-from tests.support.live_events import NOW_MS, create_deletions, create_events
+from tests.server.test_live_feed import SECOND_SHARD_USERS, USERS, create_chunk
+from tests.support.live_events import NOW_MS, create_deletions, create_events, create_hides
 from tests.support.retrieval_reference import ReferenceEngine
 from tests.support.serving_files import Graph, write_graph
 from tests.support.waiting import wait_until_async
@@ -97,10 +93,10 @@ class Simulation:
     async def wait_for_frames(self):
         async def has_all_frames():
             for server in self.read_offsets.keys() - self.senders.values():
-                for transport in list(server.feed.exchange._sender.transports):
-                    transport.abort()
+                for subscriber in list(sender.subscribers if (sender := server.feed.exchange._sender) else ()):
+                    subscriber.transport.abort()
             return all(
-                stream.has_diverged or stream.applied_offset >= self.read_offsets[self.senders[stream.shard]]
+                stream.applied_offset >= self.read_offsets[self.senders[stream.shard]]
                 for server in self.read_offsets
                 for stream in server.feed.exchange._streams
                 if server.feed._is_active.is_set() and self.senders[stream.shard].feed._is_active.is_set()
@@ -160,36 +156,35 @@ async def test_responses_equal_those_of_a_log_without_the_deleted_users(cluster,
         {row[0] for rows in table.values() for row in rows} for table in (graph.histories, histories)
     )
     reference.hide_items(old_items - remaining_items - live_items)
+    for _ in range(2):  # A shard answers another's deletions with its next frame.
+        for server in simulation.read_offsets:
+            await server.wait_for_streams(simulation.offset)
+        simulation.offset += 1
+        for server in simulation.read_offsets:
+            await simulation.read_log(server, simulation.offset)
+    user_items = {user_id: {row[0] for row in histories.get(user_id, [])} for user_id in simulation.user_ids}
+    for event in events:
+        user_items[event["user_id"]].add(event["item_id"])
     for server in simulation.read_offsets:
         await server.wait_for_streams(simulation.offset)
+        response = get_response(server, sources=FALLBACK)
+        assert not response["pool_degraded"]
+        reference.check_response(Request(sources=FALLBACK), json.dumps(response), NOW_MS)
         for item_id in ITEM_IDS[:8]:
-            options = {"seed_items": [item_id.encode()], "sources": U2I2I | FALLBACK}
-            response = get_response(server, **options)
-            assert not response["pool_degraded"]
-            reference.check_response(Request(**options), json.dumps(response), NOW_MS)
-            assert set(get_response(server, **options | {"sources": U2U2I})["items"]) <= live_items
+            neighbors = set().union(*(items for items in user_items.values() if item_id in items))
+            for source, expected in (U2I2I, neighbors), (U2U2I, live_items):
+                assert set(get_response(server, seed_items=[item_id.encode()], sources=source)["items"]) <= expected
+    for item_id in ITEM_IDS[:8]:  # These two copy each other's words.
+        first, second = (get_response(server, seed_items=[item_id.encode()]) for server in simulation.senders.values())
+        assert first == second
 
 
-async def test_failover_between_equal_replicas_rebuilds_nothing(cluster, monkeypatch):
-    """Only the first replica has applied the events of the users that were deleted before the failover."""
-    monkeypatch.delattr(TableWriter, "clear_activities")
-    first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS
-    deletions = [LogChunk(deletions=create_deletions(ids, offset)) for ids, offset in ((users[:5], 2), (users[25:], 3))]
-    await first.apply_log([create_chunk(["seed", "trend"], 1, users[:30]), deletions[0]], 2)
-    await receiver.wait_for_streams(2)
-    await first.feed.close()
-    second = await cluster.start_server(1)
-    await second.apply_log([deletions[0], create_chunk(["seed", "trend"], 1, users[5:30]), deletions[1]], 3)
-    await receiver.wait_for_streams(3)
-    assert receiver.get_trending_scores() == pytest.approx(second.get_trending_scores(), rel=1e-3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="swaps-1: a change of the source replica sets the flag")
 async def test_change_to_a_replica_that_loaded_after_a_deletion_sets_no_flag(cluster):
-    """In a swap, the first replica unloads although nothing has failed."""
+    """In a swap, the first replica unloads although nothing has failed. Only it has applied the deleted users."""
     first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS[:30]
-    await first.apply_log([create_chunk(["trend"], 1, users)], 1)
+    await first.apply_log([create_chunk(["trend"], 1, users), create_chunk(["private"], 1, users[10:])], 1)
     await receiver.wait_for_streams(1)
+    assert "private" in get_response(receiver)["items"]
     await first.feed.close()
     second = await cluster.start_server(1)
     await second.apply_log(
@@ -197,51 +192,35 @@ async def test_change_to_a_replica_that_loaded_after_a_deletion_sets_no_flag(clu
     )
 
     async def has_changed_replica():
-        return all(stream.has_diverged or stream.applied_offset == 2 for stream in receiver.feed.exchange._streams)
+        assert not get_response(receiver)["pool_degraded"]
+        return receiver.feed.exchange._streams[0].applied_offset == 2
 
-    await wait_until_async(has_changed_replica, "the second replica's frame")
-    assert not receiver.feed.exchange._streams[0].has_diverged
-
-
-async def test_responses_are_degraded_until_a_rebuild_is_complete(cluster):
-    first, receiver, users = await cluster.start_server(1), await cluster.start_server(0), SECOND_SHARD_USERS[:30]
-    await first.apply_log([create_chunk(["trend"], 1, users)], 1)
-    await receiver.wait_for_streams(1)
-    await first.feed.close()
-    second = await cluster.start_server(1)
-    await second.apply_log(
-        [LogChunk(deletions=create_deletions(users[10:], 2)), create_chunk(["trend"], 1, users[:10])], 2
-    )
-
-    async def is_degraded():
-        return get_response(receiver)["pool_degraded"]
-
-    await wait_until_async(is_degraded, "the flag")
-    second.feed.pause()
-    await receiver.apply_log([], 2)
-    assert await is_degraded() and receiver.loaded.is_pool_degraded()
-    assert "the live state is being rebuilt" in ";".join(receiver.feed.list_degradations())
-    second.feed.resume(1)
-    await second.apply_log([], 2)
-    await receiver.wait_for_streams(2)
-    assert receiver.get_trending_scores() == second.get_trending_scores()
-    assert not await is_degraded()
+    await wait_until_async(has_changed_replica, "the second replica's snapshot")
+    for options in {}, {"seed_items": [b"trend"]}:
+        assert get_response(receiver, **options) == get_response(second, **options)
+    assert "private" not in get_response(receiver)["items"]
 
 
-async def test_sampling_neither_keeps_nor_blocks_an_item(cluster, monkeypatch):
-    monkeypatch.setattr(activity_log, "COMPLETE_ACTIVITY_COUNT", 0)
-    deleted_users, other_users = SECOND_SHARD_USERS[:40], SECOND_SHARD_USERS[40:80]
-    set_graph(cluster, create_graph({user_id: [item] for user_id, item in zip(deleted_users, ITEM_IDS, strict=True)}))
-    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
-    sender.now_ms = receiver.now_ms = NOW_MS + 62_000
-    sender.feed._writer.set_clock(sender.now_ms)
-    events = [*zip(other_users, ITEM_IDS, strict=True), *((user_id, f"own-{user_id}") for user_id in deleted_users)]
-    await sender.apply_log([LogChunk(events=create_events(events, offset=1))], 1)
-    await receiver.wait_for_streams(1)
-    assert 0 < len(set(get_response(receiver)["items"]) - set(ITEM_IDS)) < len(deleted_users)
-    await sender.apply_log([LogChunk(deletions=create_deletions(deleted_users, 2))], 2)
-    await receiver.wait_for_streams(2)
-    assert set(get_response(receiver)["items"]) == set(ITEM_IDS)
+async def test_item_stays_while_another_shard_has_a_live_user(cluster):
+    """That shard's counter part of the item is lost, and it has no deletion of its own."""
+    deleted_user, live_user = next(user for user in USERS if user not in SECOND_SHARD_USERS), SECOND_SHARD_USERS[0]
+    set_graph(cluster, create_graph({deleted_user: ITEM_IDS[:2]}))
+    first, second = servers = await cluster.start_server(0), await cluster.start_server(1)
+    await second.apply_log([create_chunk(ITEM_IDS[:1], 1, [live_user])], 1)
+    second.feed._writer.tables.counter_parts.parts.values["generation"] = 0
+    for offset, user_id, expected in (2, deleted_user, ITEM_IDS[:1]), (3, live_user, []):
+
+        async def has_expected_items(offset=offset, expected=expected):
+            for server in servers:
+                await server.wait_for_streams(offset)
+            return all(
+                [item for item in get_response(server)["items"] if item in ITEM_IDS[:2]] == expected
+                for server in servers
+            )
+
+        for server in first, second:
+            await server.apply_log([LogChunk(deletions=create_deletions([user_id], offset))], offset)
+        await wait_until_async(has_expected_items, "the other shard's word")
 
 
 async def test_type_that_a_sender_lacks_sets_the_flag_until_it_has_restarted(cluster):
@@ -280,42 +259,36 @@ async def test_type_of_the_version_counts_on_a_server_that_lacks_it(cluster):
     assert get_response(server)["items"][0] == "bought"
 
 
-async def test_removals_after_a_reconnection_touch_only_their_items(cluster):
-    """A search of all queues would also find the entries of another user with the same 30 bits of `owner`."""
-    user_ids = [f"colliding-{number}" for number in range(200_000)]
-    hashes = hash_ids(pa.array(user_ids))
-    owners = (hashes & OWNER_MASK)[order := np.argsort(hashes & OWNER_MASK)]
-    pairs = ([user_ids[index] for index in order[row : row + 2]] for row in np.flatnonzero(np.diff(owners) == 0))
-    deleted_user, other_user = next(pair for pair in pairs if min(compute_slot(user.encode()) for user in pair) >= 128)
-    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
-    await sender.apply_log([create_chunk(["first", "second"], 1, [other_user])], 1)
-    await receiver.wait_for_streams(1)
-    sender.feed.pause()
-    sender.feed.resume(1)
-    await sender.apply_log([LogChunk(deletions=create_deletions([deleted_user], 2))], 2)
-    await receiver.wait_for_streams(2)
-    assert receiver.recommend(seed_items=[b"first"], sources=U2I2I)["items"] == ["second"]
-
-
 async def test_obsolete_version_counts_as_lagging(cluster):
     server = await cluster.start_server(0)
     await server.feed.apply_chunk(LogChunk(read_at=read_clock(), offset=1, is_obsolete=True))
     assert server.loaded.is_lagging() and server.loaded.is_replayed()
 
 
-async def test_replicas_have_the_same_pool_after_a_deletion(cluster):
+async def test_replicas_have_all_protected_entries_after_a_deletion(cluster):
     user_ids = [user_id for user_id in SECOND_SHARD_USERS if compute_slot(user_id.encode()) >= 240][:10]
     chunks = [create_chunk(["seed", *(f"{user_id}-{row}" for row in range(3))], 1, [user_id]) for user_id in user_ids]
-    deletion, items = LogChunk(deletions=create_deletions(user_ids[1:], 2)), []
+    deletion = LogChunk(deletions=create_deletions(user_ids[1:], 2))
     for log in [*chunks, deletion], [deletion, chunks[0]]:
         await (server := await cluster.start_server(1)).apply_log(log, 2)
-        items.append(set(get_response(server, seed_items=[b"seed"], sources=U2U2I)["items"]))
-    assert items[0] == items[1]
+        items = get_response(server, seed_items=[b"seed"], sources=U2U2I)["items"]
+        assert f"{user_ids[0]}-2" in items and all(item.startswith(f"{user_ids[0]}-") for item in items)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal-32: a late server counts a sample of old events")
-async def test_server_that_loads_late_has_the_same_trending_list(cluster, monkeypatch):
-    monkeypatch.setattr(activity_log, "COMPLETE_ACTIVITY_COUNT", 0)
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="history-3: a shard applies the log in order")
+async def test_hide_does_not_wait_for_a_deletion(cluster, monkeypatch):
+    server, has_started, may_finish = await cluster.start_server(1), threading.Event(), threading.Event()
+    monkeypatch.setattr(server.feed._writer, "apply_deletions", lambda _: (has_started.set(), may_finish.wait()))
+    deletion = asyncio.create_task(server.apply_log([LogChunk(deletions=create_deletions(SECOND_SHARD_USERS, 1))], 1))
+    try:
+        assert await asyncio.to_thread(has_started.wait, 120)
+        await asyncio.wait_for(server.feed.apply_chunk(LogChunk(hides=create_hides(["seed"]))), 1)
+    finally:
+        may_finish.set()
+        await deletion
+
+
+async def test_server_that_loads_late_has_the_same_trending_list(cluster):
     sender, early = await cluster.start_server(1), await cluster.start_server(0)
     events = [(user_id, f"trend-{row % 20}") for row, user_id in enumerate(SECOND_SHARD_USERS[:200])]
     await sender.apply_log([LogChunk(events=create_events(events, offset=1))], 1)
@@ -325,4 +298,4 @@ async def test_server_that_loads_late_has_the_same_trending_list(cluster, monkey
     (late := await cluster.start_server(0)).now_ms = sender.now_ms
     for server in early, late:
         await server.wait_for_streams(1)
-    assert get_response(early)["items"] == get_response(late)["items"]
+    assert get_response(early) == get_response(late)

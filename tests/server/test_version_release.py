@@ -5,46 +5,28 @@ import gc
 import socket
 import weakref
 
-from aiohttp import web
-from aiohttp.test_utils import TestServer as HttpServer
-
-from coengage.core.clock import SteadyClock
 from coengage.jit.memory import map_aligned_file
-from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, ActivitySender, ActivityService
+from coengage.roles.server.feed.table_sender import TABLES_PATH
+from tests.server.test_live_feed import cluster  # noqa: F401
 from tests.server.test_pacing import create_file, create_pacer
 from tests.support.clocks import use_virtual_time
 from tests.support.waiting import wait_until
 
 
-class LargeFrame(list):
-    end_offset = 1
-
-
-class LargeLog:
-    """Its one frame exceeds the buffers of a socket."""
-
-    complete_offset, is_read = 1, False
-
-    def read_frame(self, *_):
-        self.is_read = True
-        return LargeFrame([bytes(64 << 20)])
-
-
-async def test_paused_subscriber_does_not_retain_a_closed_senders_log():
-    service, application, log = ActivityService(), web.Application(), LargeLog()
-    application.router.add_get(ACTIVITIES_PATH, service.handle_subscription)
-    service.senders[1, 0], reference = ActivitySender(log, SteadyClock.start()), weakref.ref(log)
-    service.senders[1, 0].notify_subscribers()
-    del log
-    async with HttpServer(application) as server:
-        with socket.create_connection(("127.0.0.1", server.port)) as subscriber:
-            subscriber.sendall(
-                f"GET {ACTIVITIES_PATH}?version=1&shard=0&offset=0 HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\n"
-                f"Connection: upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {'A' * 22}==\r\n\r\n".encode()
-            )
-            await asyncio.to_thread(wait_until, lambda: reference().is_read, "the frame")
-            service.senders.pop((1, 0)).close()
-            await asyncio.to_thread(wait_until, lambda: gc.collect() >= 0 and reference() is None, "the release", 20)
+async def test_paused_subscriber_does_not_retain_a_closed_sender(cluster):  # noqa: F811
+    server = await cluster.start_server(1)
+    reference = weakref.ref(server.feed.exchange._sender)
+    with socket.create_connection(("127.0.0.1", server.http.port)) as connection:
+        connection.sendall(
+            f"GET {TABLES_PATH}?version=1&shard=1 HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\n"
+            f"Connection: upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {'A' * 22}==\r\n\r\n".encode()
+        )
+        (subscriber,) = await asyncio.to_thread(wait_until, lambda: reference().subscribers, "the subscription")
+        subscriber.frames.append(bytes(64 << 20))  # It exceeds the buffers of a socket.
+        await server.apply_log([], 1)
+        await asyncio.to_thread(wait_until, subscriber.transport.get_write_buffer_size, "a blocked write")
+        server.feed.pause()
+        await asyncio.to_thread(wait_until, lambda: gc.collect() >= 0 and reference() is None, "the release", 20)
 
 
 @use_virtual_time

@@ -250,7 +250,8 @@ class ReferenceEngine:
         )
         pairs = [(source, item_id, role) for role, source in zip((0, 1), previous, strict=False)]
         for source, target, role in [(item_id, source, 2) for source, *_ in pairs[:1]] + pairs:
-            cell, stamp = (self._get_queue(source), (owner // 64 + role) % 128), (time_ms // 1000, owner)
+            position = 8 * (hash_id(user_id) >> 60) + (owner // 64 + role) % 8
+            cell, stamp = (self._get_queue(source), position), (time_ms // 1000, owner)
             if cell not in self.queue_cells or stamp >= self.queue_cells[cell][0]:
                 self.queue_cells[cell] = stamp, source, target, math.ceil(level * (1, 13 / 16, 1 / 2)[role])
 

@@ -17,3 +17,5 @@ An item with such a count takes 16 more bytes at its first removal.
 **Test.** `test_rounding_errors_of_a_bulk_deletion_set_the_flag_until_the_count_is_exact` in tests/api/test_inexact_counts.py, and tests/server/test_inexact_count_builds.py.
 
 **Since format version 7.** The bounds cover only live events. See [Short history rows](../../decisions/memory/short-history-rows.md).
+
+**Since [changed words](../../decisions/live/changed-words.md),** a shard counts in doubles, and the bounds are deleted.

@@ -19,3 +19,5 @@ went from 0.35 to 0.49 CPU-s, in one run each on a busy machine.
 
 **Test.** `test_deletion_keeps_the_item_queue_entry_of_an_equal_owner` in tests/retrieval/test_owner_collisions.py. Its second case is the expected failure.
 The ring's test is in tests/retrieval/test_evicted_entries.py.
+
+**Since [changed words](../../decisions/live/changed-words.md)** this is fixed at its cause, and its test is no longer an expected failure.

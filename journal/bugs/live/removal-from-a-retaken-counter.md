@@ -17,3 +17,5 @@ A flag for each removal from a shared counter was rejected on paper, because nea
 **Test.** `test_deletion_subtracts_no_event_that_precedes_the_takeover_of_a_counter` in tests/api/test_inexact_counts.py. Its second case is the expected failure.
 
 **Wrong guess.** That a takeover ends the flag too early. It discards the inexact count itself.
+
+**Since [changed words](../../decisions/live/changed-words.md)** this is fixed at its cause, and its test is no longer an expected failure.

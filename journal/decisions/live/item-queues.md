@@ -1,5 +1,7 @@
 # Item queues, and the influence of new accounts
 
+Since [changed words](changed-words.md), the hash first selects a stripe of the cells, and a deletion restores no entry.
+
 **Problem.** An item had no neighbors until the next build. On globo, where an article lives for hours, the queues add
 2.8 points of recall@20 after tuned trending ([replay-tuning.md](../ranking/replay-tuning.md)).
 

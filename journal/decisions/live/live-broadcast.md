@@ -1,5 +1,7 @@
 # Replicated lists and the broadcast of live state
 
+The broadcast of activities is superseded by [changed words](changed-words.md).
+
 ## Problem
 
 In release 0.4.0 each request read every shard, for item lists and for its part of the cluster's queue. It waited for a batch and

@@ -1,5 +1,7 @@
 # Removing a deleted user from the live state
 
+Superseded by [changed words](changed-words.md), in which a deletion is local to its shard.
+
 Since [short history rows](../memory/short-history-rows.md), a deletion subtracts only live events from the counters.
 
 ## Problem

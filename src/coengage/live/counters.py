@@ -1,17 +1,15 @@
 """Each item's engagements, decayed with each of COUNT_HALF_LIVES, and the items with the highest counts.
 
 A count is stored as its logarithm at the time `epoch`, in units of 1 / LOG_UNIT octaves. So it changes only with an
-event, and the order of events doesn't matter. A catalog with more items than counters shares them, and an item takes
-a counter over with a probability that falls with that counter's value.
+event. A counter is the sum of the version's part and each shard's (see counter_parts.py). A catalog with more items
+than counters shares them, and the item with the highest count has the counter.
 """
 
-import math
 from typing import Any
 
 import numpy as np
 
 from coengage.index.formats import COUNT_HALF_LIVES
-from coengage.index.strengths import LEVELS_PER_OCTAVE, UNIT_LEVEL
 from coengage.jit.arrays import as_int32, prefetch_element
 from coengage.jit.float_lanes import (
     OCTAVE,
@@ -35,17 +33,18 @@ from coengage.jit.vectors import (
     order_vectors,
     replace_lanes,
 )
-from coengage.live.items import is_bit_set
+from coengage.live.items import LiveItems, is_bit_set
 
 SCALE_COUNT = len(COUNT_HALF_LIVES)
 LOG_UNIT = 1 << 14
 LEADER_BUCKET_COUNT = 256
 LEADER_COUNT = LANE_COUNT * LEADER_BUCKET_COUNT  # Per half-life.
+CLAIM_SCALE = 1  # The half-life whose count decides between items that share a counter.
+# Each half-life divides it, so counts convert exactly between servers with different epochs.
+EPOCH_STEP = int(max(COUNT_HALF_LIVES))
 _LOG_OF_ONE = 1 << 30  # Zero, the value of an unused counter, is then negligible.
 _RATES = LOG_UNIT / np.array(COUNT_HALF_LIVES)
 _MAX_DISTANCE = 32 * LOG_UNIT
-_DITHER_STEP = 40503  # 2**16 over the golden ratio.
-_MIN_REMAINDER = 1e-4  # Of a count after a subtraction. Less than that is rounding error.
 # Polynomials for 2**x and log2(1 + x) / x on [0, 1], highest power first. Their relative errors are below 1e-4.
 _POWER_TERMS, _LOGARITHM_TERMS = (
     tuple(np.polynomial.Chebyshev.interpolate(function, 4, [0, 1]).convert(kind=np.polynomial.Polynomial).coef[::-1])
@@ -66,7 +65,7 @@ class ItemCounter(Struct):
 
 class LiveClock(Struct):
     now_ms: int  # The writer's time, by which all readers decay counts and expire pool entries.
-    epoch: int  # Unix seconds.
+    epoch: int  # Unix seconds, a multiple of EPOCH_STEP.
 
 
 class Counters(Struct):
@@ -124,17 +123,6 @@ def encode_count(counters: Counters, scale: int, time: int, octaves: float) -> i
 
 
 @compile_inline
-def _encode_counts(counters: Counters, time: int, octaves: Any) -> tuple[int, ...]:
-    """`octaves` has an element per half-life."""
-    return (
-        encode_count(counters, 0, time, octaves[0]),
-        encode_count(counters, 1, time, octaves[1]),
-        encode_count(counters, 2, time, octaves[2]),
-        encode_count(counters, 3, time, octaves[3]),
-    )
-
-
-@compile_inline
 def _evaluate_polynomial(terms: Any, floats: Any, factor: float) -> Any:
     """Return `factor` times the polynomial's value in each lane."""
     result = fill_floats(factor * terms[0])
@@ -151,12 +139,12 @@ def decode_counts(exponents: Any) -> Any:
 
 
 @compile_inline
-def _sum_counts(left: Any, right: Any, dither: int) -> Any:
-    """Add vectors of stored counts. The 16 random bits of `dither` keep increments below one unit from being lost."""
+def sum_counts(left: Any, right: Any) -> Any:
+    """Add vectors of stored counts."""
     larger, smaller = order_vectors(left, right)
     ratios = decode_counts(0 - limit_lanes(larger - smaller, _MAX_DISTANCE))
-    slopes = _evaluate_polynomial(_LOGARITHM_TERMS, ratios, 65536 * LOG_UNIT)
-    return larger + (convert_to_integers(multiply_lanes_add(slopes, ratios, fill_floats(dither))) >> 16)
+    slopes = _evaluate_polynomial(_LOGARITHM_TERMS, ratios, LOG_UNIT)
+    return larger + convert_to_integers(multiply_lanes_add(slopes, ratios, fill_floats(0.5)))
 
 
 @compile_inline
@@ -183,43 +171,6 @@ def _set_leader(counters: Counters, scale: int, key: int, log_count: int) -> Non
         bucket[find_first_lane(lanes)] = log_count << 32 | key
 
 
-@compile_inline
-def _add_counts(counters: Counters, key: int, time: int, counts: tuple[int, ...], dither: int) -> bool:
-    """Add a stored count per half-life. Return false if another item keeps the counter."""
-    counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
-    # Whether the item has its counter is unpredictable, so a mask replaces the branch.
-    mask = -int((counter.key == key) & (log_counts[SCALE_COUNT - 1] != 0))
-    if dither | mask >= 65536 >> min(max(log_counts[1] - counts[1], 0) // LOG_UNIT, 17):
-        return False
-    addends = fill_lanes(0)
-    for scale, count in enumerate(counts):
-        addends = replace_lanes(addends, 1 << scale, count)
-    sums = _sum_counts(load_quarter(log_counts, 0) & mask, addends, dither)
-    counter.key, counter.first_time = key, min((counter.first_time | ~mask) & 0xFFFFFFFF, time)
-    counter.user_count, counter.version_row = counter.user_count & mask, counter.version_row & mask
-    store_quarter(log_counts, 0, sums)
-    scales = (sums - 1 >= load_quarter(_get_floors(counters, key), 0)) & ((1 << SCALE_COUNT) - 1)
-    while scales != 0:
-        _set_leader(counters, find_first_lane(scales), key, log_counts[find_first_lane(scales)])
-        scales &= scales - 1
-    return True
-
-
-@compile_inline
-def count_engagement(
-    counters: Counters, key: int, time: int, level: int, new_user_count: int, dither: int, dither_offset: int
-) -> None:
-    """Add the strength of `level` at Unix second `time`.
-
-    A new user's dither follows the user count, so that equal engagements give equal counts in any order of the users.
-    """
-    counter, octaves = get_counter(counters, key), (level - UNIT_LEVEL) * (1 / LEVELS_PER_OCTAVE)
-    if (counter.key == key) & (new_user_count != 0):
-        dither = (counter.user_count * _DITHER_STEP + dither_offset) & 0xFFFF
-    if _add_counts(counters, key, time, _encode_counts(counters, time, (octaves, octaves, octaves, octaves)), dither):
-        counter.user_count += new_user_count
-
-
 @compile_helper
 def update_leader(counters: Counters, key: int) -> None:
     """Call this after the item's counts have fallen, or it was blocked or unblocked. `refill_leaders` must follow."""
@@ -239,8 +190,33 @@ def update_leader(counters: Counters, key: int) -> None:
                 counters.needs_refill[key % LEADER_BUCKET_COUNT] = 1
 
 
+@compile_inline
+def claim_counter(counters: Counters, key: int, log_counts: Any) -> bool:
+    """Store the vector `log_counts`, unless another item keeps the counter. `refill_leaders` must follow.
+
+    Only an item that may become a leader takes the counter of one that may be.
+    """
+    counter, stored = get_counter(counters, key), get_log_counts(counters, key)
+    previous_key, previous_counts = counter.key, load_quarter(stored, 0)
+    floors = load_quarter(_get_floors(counters, key), 0)
+    scales = (log_counts - 1 >= floors) & ((1 << SCALE_COUNT) - 1)
+    may_be_leader = (previous_counts >= floors) & (previous_counts != 0) != 0
+    if previous_key != key:
+        if (log_counts <= previous_counts) & (1 << CLAIM_SCALE) or (may_be_leader and scales == 0):
+            return False
+        counter.key, counter.version_row = key, 0
+    store_quarter(stored, 0, log_counts)
+    if may_be_leader and (previous_key != key or (log_counts + 1 <= previous_counts) != 0):
+        update_leader(counters, previous_key)
+    while scales != 0:
+        _set_leader(counters, find_first_lane(scales), key, stored[find_first_lane(scales)])
+        scales &= scales - 1
+    return True
+
+
 @compile_helper
-def refill_leaders(counters: Counters, key_count: int) -> None:
+def refill_leaders(counters: Counters, items: LiveItems) -> None:
+    key_count = items.known_count + items.totals.new_count
     for bucket in range(LEADER_BUCKET_COUNT):
         end = min(key_count, len(counters.items)) if counters.needs_refill[bucket] else 0
         counters.needs_refill[bucket] = 0
@@ -249,47 +225,6 @@ def refill_leaders(counters: Counters, key_count: int) -> None:
                 log_count = get_log_counts(counters, index)[scale]
                 if log_count > _get_floors(counters, index)[scale]:
                     _set_leader(counters, scale, counters.items[index].key, log_count)
-
-
-@compile_inline
-def _subtract_count(log_count: int, subtrahend: int, dither: int) -> int:
-    remainder = max(1 - 2.0 ** (min(subtrahend - log_count, 0) / LOG_UNIT), _MIN_REMAINDER)
-    return max(log_count + math.floor(LOG_UNIT * math.log2(remainder) + dither / 65536), 1)
-
-
-@compile_inline
-def _get_version_log_counts(counters: Counters, counter: ItemCounter) -> Array[Int32]:
-    return as_int32(counters.version_parts[counter.version_row :])[_FIRST_LOG_COUNT:]
-
-
-@compile_inline
-def precedes_takeover(counters: Counters, key: int, key_count: int, time: int) -> bool:
-    """Return whether a shared counter has no engagement as old as `time`, which can differ by 1 s between replicas."""
-    is_shared = (key & (len(counters.items) - 1)) + len(counters.items) < key_count
-    return is_shared and time + 1 < get_counter(counters, key).first_time
-
-
-@compile_helper
-def remove_engagement(counters: Counters, key: int, time: int, level: int, user_count: int, dither: int) -> None:
-    """Subtract the strength of `level` from the live part of a counter, and never from the version's part."""
-    counter, log_counts = get_counter(counters, key), get_log_counts(counters, key)
-    if counter.key != key:
-        return
-    version_counts = _get_version_log_counts(counters, counter)
-    counter.user_count = max(counter.user_count - user_count, counters.version_parts[counter.version_row].user_count, 1)
-    for scale in range(SCALE_COUNT):
-        subtrahend = encode_count(counters, scale, time, (level - UNIT_LEVEL) / LEVELS_PER_OCTAVE)
-        log_counts[scale] = max(_subtract_count(log_counts[scale], subtrahend, dither), version_counts[scale])
-
-
-@compile_helper
-def remove_live_part(counters: Counters, key: int) -> None:
-    """Reset the counter to the version's part, without the rounding and sampling errors of subtractions."""
-    counter = get_counter(counters, key)
-    if counter.key == key:
-        version_part = counters.version_parts[counter.version_row]
-        counter.user_count, counter.first_time = version_part.user_count, version_part.first_time
-        store_quarter(get_log_counts(counters, key), 0, load_quarter(_get_version_log_counts(counters, counter), 0))
 
 
 @compile_entry
@@ -303,9 +238,13 @@ def load_item_counts(
 ) -> None:
     """Start the counters from the columns of a version's ItemCounts."""
     for row in range(len(keys)):
-        counts = _encode_counts(counters, cut_time, log_counts[SCALE_COUNT * row :])
-        if _add_counts(counters, keys[row], first_times[row], counts, 32768):
+        counts = fill_lanes(0)
+        for scale in range(SCALE_COUNT):
+            count = encode_count(counters, scale, cut_time, log_counts[SCALE_COUNT * row + scale])
+            counts = replace_lanes(counts, 1 << scale, count)
+        if claim_counter(counters, keys[row], counts):
             counter = get_counter(counters, keys[row])
             counters.version_part_count += 1
-            counter.user_count, counter.version_row = user_counts[row], counters.version_part_count
+            counter.user_count, counter.first_time = user_counts[row], first_times[row]
+            counter.version_row = counters.version_part_count
             counters.version_parts[counter.version_row] = counter

@@ -27,7 +27,6 @@ from coengage.live.item_queues import (
 )
 from coengage.live.items import MAX_NEW_ITEM_COUNT, ItemTotals, LiveItems
 from coengage.live.pool import Pool
-from coengage.live.pool_history import PoolHistory
 from coengage.live.table_layout import create_tables, describe_tables
 from coengage.live.users import LiveUsers, create_users, describe_user_layout
 from coengage.retrieval.attributes.store import Attributes, create_attributes, describe_layout, measure_registered_items
@@ -36,19 +35,17 @@ _ARENA_SHARE = 7 / 8  # Of the item IDs' memory. Their buckets and positions tak
 
 
 class LiveStatus(Struct):
-    inexact_item_count: int  # The number of `CountErrors.inexact_keys`.
-    has_dropped_events: bool  # Their items got no key on this server, or on one whose activities it applies.
+    incomplete_shard_count: int  # Of the other shards whose sources lack events, or have an inexact removal.
+    has_dropped_events: bool  # Their items got no key on this server.
     has_deleted_users: bool
     has_inexact_removal: bool  # A deletion needs overwritten events, or history entries that an earlier release lost.
-    has_unknown_types: bool  # The build, this server, or one whose activities it applies has skipped an unknown type.
-    is_rebuilding: bool  # The activities of all shards are being applied again.
+    has_unknown_types: bool  # The build or this server has skipped an unknown type.
 
 
 class LiveState(Struct):
     clock: LiveClock
     status: LiveStatus
     pool: Pool
-    pool_history: PoolHistory
     counters: Counters
     item_queues: ItemQueues
     items: LiveItems

@@ -3,11 +3,10 @@
 from coengage.index.formats import NO_INDEX
 from coengage.index.histories import get_history_items, view_history_header
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
-from coengage.jit.types import Array, Bytes
+from coengage.jit.types import Bytes
 from coengage.live.activities import (
     FIRST_OF_PAIR,
     IN_VERSION,
-    INFERRED_CLUSTER,
     REMOVAL,
     TRUNCATED,
 )
@@ -15,7 +14,7 @@ from coengage.live.items import set_bit
 from coengage.live.pool import MAX_POOL_LEVEL, get_uncoded_cluster
 from coengage.live.ring import NO_POSITION
 from coengage.live.user_events import read_block
-from coengage.live.user_updates import UserWriter, add_activity, find_history_item, has_inferred_cluster
+from coengage.live.user_updates import UserWriter, add_activity, find_history_item
 from coengage.live.users import clear_user
 from coengage.retrieval.profiles import Profile, find_profiles, get_home_cluster, has_lost_events
 
@@ -43,8 +42,7 @@ def _add_pool_removal(writer: UserWriter, profile: Profile, cluster: int, flags:
 def _add_removals(writer: UserWriter, profile: Profile) -> None:
     live, position, history = writer.live, profile.block_position, profile.history
     header = view_history_header(history, 0)
-    flags = INFERRED_CLUSTER if has_inferred_cluster(live, profile) else 0
-    _add_pool_removal(writer, profile, get_home_cluster(profile), flags)
+    _add_pool_removal(writer, profile, get_home_cluster(profile), 0)
     flags = TRUNCATED if header.is_truncated or has_lost_events(profile) else 0
     _add_pool_removal(writer, profile, get_uncoded_cluster(live.pool, profile.id_hash), flags)
     for row in range(header.item_count):
@@ -60,11 +58,11 @@ def _add_removals(writer: UserWriter, profile: Profile) -> None:
 
 
 @compile_entry
-def delete_users(writer: UserWriter, user_ids: Bytes, activity_ends: Array[int]) -> tuple[int, int]:
-    """Delete a user per element of `activity_ends` until the output is full. Return their count and their IDs' size."""
+def delete_users(writer: UserWriter, user_ids: Bytes, user_count: int) -> tuple[int, int]:
+    """Delete `user_count` users, or stop when the output is full. Return their count and their IDs' size."""
     live, user, profile, size = writer.live, writer.block.lookups[0], writer.profiles[0], 0
     live.status.has_deleted_users = True
-    for row in range(len(activity_ends)):
+    for row in range(user_count):
         id_size = find_profiles(writer.graph, live, user_ids[size:], writer.block.lookups[:1], writer.profiles)
         if writer.activity_count + _count_removals(profile) > len(writer.activities):
             return row, size
@@ -73,5 +71,4 @@ def delete_users(writer: UserWriter, user_ids: Bytes, activity_ends: Array[int])
         if user.index != NO_INDEX:
             set_bit(live.deleted_users, user.index, True)
         clear_user(live.users, user)
-        activity_ends[row] = writer.activity_count
-    return len(activity_ends), size
+    return user_count, size

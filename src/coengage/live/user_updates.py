@@ -4,8 +4,6 @@ import math
 
 import numpy as np
 
-from coengage.core.slots import SLOTS_PER_STRIPE
-from coengage.index.encoded_ids import get_slot
 from coengage.index.formats import NO_INDEX
 from coengage.index.histories import (
     HISTORY_LIMIT,
@@ -20,20 +18,19 @@ from coengage.index.histories import (
     view_history_header,
 )
 from coengage.index.strengths import STRENGTHS, quantize_strength
-from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup, find_part, get_code
+from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup, find_part
 from coengage.jit.arrays import order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Struct, UInt32
 from coengage.live.activities import (
     FIRST_OF_PAIR,
-    INFERRED_CLUSTER,
     KEYS_PER_ACTIVITY,
     KNOWN_LEVEL_DIVISOR,
     Activity,
 )
 from coengage.live.event_columns import Event, EventColumns, IdBlock, create_id_block, encode_id
-from coengage.live.pool import MAX_POOL_LEVEL, OWNER_MASK, get_uncoded_cluster
+from coengage.live.pool import MAX_POOL_LEVEL, get_uncoded_cluster
 from coengage.live.ring import NO_POSITION, is_retained
 from coengage.live.state import LiveState
 from coengage.live.user_events import append_event, find_key, find_live_event, get_event_time_ms, read_block
@@ -81,7 +78,7 @@ def create_user_writer(graph: Graph, live: LiveState, established_degree: int) -
 def add_activity(writer: UserWriter, profile: Profile, key: int, flags: int) -> Activity:
     activity = writer.activities[writer.activity_count]
     writer.keys[KEYS_PER_ACTIVITY * writer.activity_count], activity.flags = key, flags
-    activity.owner, activity.stripe = profile.id_hash & OWNER_MASK, get_slot(profile.id_hash) // SLOTS_PER_STRIPE
+    activity.user_hash = profile.id_hash
     writer.activity_count += 1
     return activity
 
@@ -186,11 +183,6 @@ def _count_activity(state: LiveUser, period: int) -> None:
 
 
 @compile_inline
-def has_inferred_cluster(live: LiveState, profile: Profile) -> bool:
-    return get_code(profile.codes, 0) == NO_INDEX and 0 < profile.cluster_number <= live.pool.first_uncoded_cluster
-
-
-@compile_inline
 def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, event: Event) -> None:
     live, keys = writer.live, writer.keys[KEYS_PER_ACTIVITY * writer.activity_count :]
     activity, key = add_activity(writer, profile, event.key if event.weight > 0 else NO_INDEX, 0), event.key
@@ -206,7 +198,6 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, event: Even
     if not 0 < state.cluster_number <= live.pool.first_uncoded_cluster:
         has_code = event.item_code != NO_INDEX
         state.cluster_number = 1 + (event.item_code if has_code else get_uncoded_cluster(live.pool, profile.id_hash))
-        activity.flags |= INFERRED_CLUSTER if has_code and get_code(profile.codes, 0) == NO_INDEX else 0
     profile.cluster_number = state.cluster_number
     # A new item depends on its first users, so any history in the version gives them full influence in the queues.
     is_new_item, has_history = key >= live.items.known_count, view_history_header(profile.history, 0).item_count != 0

@@ -5,28 +5,37 @@ import math
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.manifest import Manifest
 from coengage.index.shard_files import compute_image_offsets
-from coengage.jit.types import get_size
+from coengage.jit.types import UInt32, get_size
+from coengage.live.counter_parts import CounterPart, OwnCounts, get_part_row_count
 from coengage.live.counters import ItemCounter
+from coengage.live.item_queue_updates import CellOwner
 from coengage.live.item_queues import QUEUE_LENGTH
-from coengage.live.pool import BLOCK_LENGTH, STRIPE_COUNT
-from coengage.live.table_layout import MAX_COUNTER_COUNT, MAX_UNCODED_CLUSTER_COUNT, get_item_queue_count
+from coengage.live.pool import BLOCK_LENGTH, get_stripe_count
+from coengage.live.removed_items import get_removed_word_count
+from coengage.live.table_layout import (
+    MAX_UNCODED_CLUSTER_COUNT,
+    get_counter_count,
+    get_item_queue_count,
+)
 from coengage.live.users import LiveUser
 
-PRIVATE_BYTES_PER_ITEM = 6  # In the writer's process: the counts of an item's live events and of their shards.
-_FIXED_BYTES = 32 << 20  # The rings of evicted entries.
-_POOL_ENTRY_BYTES, _QUEUE_ENTRY_BYTES = 12, 16
+_WORD_BYTES, _OWNER_BYTES = get_size(int), get_size(UInt32)
 
 
 def estimate_table_bytes(user_count: int, item_count: int, shard_count: int) -> int:
     """Return the size of the tables on one server. The pool's overflow blocks take live memory instead."""
     cluster_count = math.prod(get_level_sizes(user_count))
-    pool_entry_count = BLOCK_LENGTH * STRIPE_COUNT * (cluster_count + min(cluster_count, MAX_UNCODED_CLUSTER_COUNT))
+    cluster_count += min(cluster_count, MAX_UNCODED_CLUSTER_COUNT)
+    stripe_count = get_stripe_count(shard_count)
+    own_share = math.ceil(stripe_count / shard_count) / stripe_count
+    part_row_bytes = get_size(OwnCounts) + shard_count * get_size(CounterPart)
     return (
-        _FIXED_BYTES
-        + _POOL_ENTRY_BYTES * pool_entry_count
-        + _QUEUE_ENTRY_BYTES * QUEUE_LENGTH * get_item_queue_count(item_count)
-        + get_size(ItemCounter) * min(item_count, MAX_COUNTER_COUNT)
-        + PRIVATE_BYTES_PER_ITEM * item_count
+        round((_WORD_BYTES + own_share * _OWNER_BYTES) * BLOCK_LENGTH * stripe_count * cluster_count)
+        + round((_WORD_BYTES + own_share * get_size(CellOwner)) * QUEUE_LENGTH * get_item_queue_count(item_count))
+        + get_size(ItemCounter) * min(item_count, get_counter_count(item_count))
+        + part_row_bytes * min(item_count, get_part_row_count(item_count, shard_count))
+        + (_WORD_BYTES + _OWNER_BYTES) * get_removed_word_count(item_count, shard_count)
+        + item_count  # The counts of live events.
         + 3 * item_count // 8  # The bitmaps of hidden, orphaned and blocked items.
         + get_size(LiveUser) * user_count // shard_count
     )

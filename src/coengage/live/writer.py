@@ -46,7 +46,7 @@ def set_items_hidden(live: LiveState, nodes: Array[Node], item_ids: Bytes, is_hi
             set_blocking_bit(items, items.hidden, key, is_hidden[row])
             update_leader(live.counters, key)
         item_ids = item_ids[get_encoded_size(item_ids) :]
-    refill_leaders(live.counters, items.known_count + items.totals.new_count)
+    refill_leaders(live.counters, items)
 
 
 class LiveWriter:
@@ -56,7 +56,7 @@ class LiveWriter:
         """Events have the version's weights. `event_weights` adds the types that the version lacks."""
         self._shard, self._live, self._encoder = shard, shard.live, EventEncoder(shard.manifest, event_weights)
         self.tables, self.fill_monitor = TableWriter(shard), FillMonitor(shard.live, shard.manifest)
-        self.tables.has_unknown_types = self._encoder.has_unknown_types
+        self._live.status.has_unknown_types = self._encoder.has_unknown_types
         degree = shard.manifest.established_degree
         self._user_writers = [create_user_writer(shard.graph, shard.live, degree) for _ in range(MAX_THREAD_COUNT)]
         self._users, self._row_count, self._ring_pages = self._user_writers[0], 0, RingPages(shard.live.users)
@@ -80,7 +80,7 @@ class LiveWriter:
             reserve_activities(self._users, len(offsets))
             if (dropped_row := self._apply_user_events(columns, 0, len(offsets), thread_count)) >= 0:
                 self.fill_monitor.record_dropped_event(int(offsets[dropped_row]))
-            self.tables.add_activities(self._users.activities, self._users.keys, offsets)
+            self._apply_activities(self._users.activities, self._users.keys, thread_count)
 
         return write_events
 
@@ -96,7 +96,8 @@ class LiveWriter:
                 rows = slice(applied_count, applied_count := min(applied_count + _MAX_REPLAY_STEP, end_row))
                 self._apply_user_events(columns, rows.start, rows.stop, 1)
                 step_keys, step = Array[int](UInt32, keys[rows].data), Array[Activity](Activity, activities[rows].data)
-                self.tables.apply_activities(step, step_keys)
+                self._apply_activities(step, step_keys, 1)
+                self.tables.merge_counters()
 
         return apply_events
 
@@ -111,16 +112,21 @@ class LiveWriter:
         return functools.partial(self.fill_monitor.record_upserts, prepare_attribute_rows(self._shard, attributes))
 
     def apply_deletions(self, deletions: pa.Table) -> None:
-        """Apply `deletions` in DELETION_SCHEMA before any later event. `tables.resolve_removals` must follow."""
+        """Apply `deletions` in DELETION_SCHEMA before any later event."""
         self.tables.apply_deletions(self._users, deletions)
 
     def _resolve_events(self, events: pa.Table, now_ms: int, not_before_ms: int, thread_count: int) -> EventColumns:
         columns = self._encoder.create_columns(events, now_ms, not_before_ms)
-        self.tables.has_unknown_types = self._encoder.has_unknown_types
+        self._live.status.has_unknown_types = self._encoder.has_unknown_types
         resolve = functools.partial(resolve_events, columns, self._shard.graph.item_ids, self._live.items)
         ranges = itertools.pairwise(len(events) * thread // thread_count for thread in range(thread_count + 1))
         run_in_parallel([functools.partial(resolve, create_id_block(), start, end) for start, end in ranges])
         return columns
+
+    def _apply_activities(self, activities: Array[Activity], keys: Array[UInt32], thread_count: int) -> None:
+        writes = self.tables.list_writes(activities, keys)
+        for calls in [writes] if thread_count > 1 else [[write] for write in writes]:
+            run_in_parallel(calls)
 
     def _apply_user_events(self, columns: EventColumns, start: int, end: int, thread_count: int) -> int:
         """Write the activities to those of `self._users`. Return the last row whose item got no key, or -1."""

@@ -17,9 +17,9 @@ from coengage.retrieval.requests import Request
 @compile_inline
 def lacks_records(live: LiveState, conditions: Conditions) -> bool:
     status = live.status
-    lacks_events = status.has_dropped_events or status.has_unknown_types or status.is_rebuilding
-    is_inexact = status.has_inexact_removal or status.inexact_item_count != 0
-    return lacks_events or is_inexact or names_incomplete_attribute(conditions)
+    lacks_events = status.has_dropped_events or status.has_unknown_types
+    is_incomplete = status.has_inexact_removal or status.incomplete_shard_count != 0
+    return lacks_events or is_incomplete or names_incomplete_attribute(conditions)
 
 
 @compile_entry

@@ -15,6 +15,8 @@ from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows, compute_offsets
 from coengage.index.formats import USER_IDS
+from coengage.live.frame_reader import FrameReader
+from coengage.live.frame_writer import FrameWriter
 from coengage.live.writer import LiveWriter
 from coengage.retrieval.attributes.updates import load_built_attributes
 from coengage.retrieval.engine import Candidates, Engine
@@ -36,7 +38,12 @@ class LocalEngine:
         self.engines = [Engine(shard) for shard in shards]
         for shard in shards:
             load_built_attributes(shard)
-        self._writers = [LiveWriter(shard, manifest.event_weights) for shard in shards]
+        self.writers = [LiveWriter(shard, manifest.event_weights) for shard in shards]
+        tables = [writer.tables for writer in self.writers]
+        self._mirrors = [
+            (FrameWriter(sender), [FrameReader(receiver, shard) for receiver in tables if receiver is not sender])
+            for shard, sender in enumerate(tables)
+        ]
         self._front = self.engines[0]
         self._lock = threading.RLock()
 
@@ -50,9 +57,8 @@ class LocalEngine:
 
     def set_clock(self, now_ms: int) -> None:
         with self._lock:
-            for writer in self._writers:
+            for writer in self.writers:
                 writer.set_clock(now_ms)
-                writer.tables.update_inexact_items()
 
     def recommend(self, requests: Sequence[bytes | Request], now_ms: int) -> list[bytes]:
         """Return each request's JSON response."""
@@ -114,19 +120,20 @@ class LocalEngine:
         shards = self._front.shard.find_shards(Rows.from_arrow(events["user_id"])) if len(self.engines) > 1 else None
         with self._lock:
             self.set_clock(now_ms)
-            for shard, writer in enumerate(self._writers):
+            for shard, writer in enumerate(self.writers):
                 if own_events := events if shards is None else events.filter(shards == shard):
                     writer.prepare_events(own_events, now_ms, not_before_ms)()
-            self._broadcast_activities(now_ms)
+                    writer.tables.merge_counters()
+            self._exchange_changes()
 
     def apply_hides(self, hides: pa.Table) -> None:
         with self._lock:
-            for writer in self._writers:
+            for writer in self.writers:
                 writer.prepare_hides(hides)()
 
     def apply_attributes(self, attributes: pa.Table) -> None:
         with self._lock:
-            for writer in self._writers:
+            for writer in self.writers:
                 writer.prepare_attributes(attributes)()
             for engine in self.engines:
                 engine.expire_trending()
@@ -134,24 +141,24 @@ class LocalEngine:
     def apply_deletions(self, deletions: pa.Table, now_ms: int) -> None:
         with self._lock:
             self.set_clock(now_ms)
-            for writer in self._writers:
+            for writer in self.writers:
                 writer.apply_deletions(deletions)
-                writer.tables.resolve_removals()
-            self._broadcast_activities(now_ms)
+            self._exchange_changes()
 
     def _answer_messages(self, messages: dict[int, bytes]) -> dict[int, bytes]:
         return {shard: answer_message(self.engines[shard], message) for shard, message in messages.items()}
 
-    def _broadcast_activities(self, now_ms: int) -> None:
-        for sender in self._writers:
-            sender.tables.complete_offset(sys.maxsize)
-            for receiver in self._writers:
-                offset = -1
-                while offset < sys.maxsize:
-                    receiver.tables.apply_frame(frame := sender.tables.activity_log.read_frame(offset), now_ms)
-                    offset = frame.end_offset
-            sender.tables.activity_log.clear_blocks()
-        for writer in self._writers:
-            writer.tables.update_inexact_items()
+    def _exchange_changes(self) -> None:
+        """Repeat until no shard has changes, because a shard's deletions can change another's removed items."""
+        has_changes = len(self.engines) > 1
+        while has_changes:
+            has_changes = False
+            for sender, receivers in self._mirrors:
+                frame = sender.create_frame(
+                    0, sender.collect_urgent_changes()[0] + sender.collect_other_changes(sys.maxsize)
+                )
+                has_changes |= bool(frame.sections)
+                for receiver in receivers:
+                    receiver.apply_frame(frame)
         for engine in self.engines:
             engine.expire_trending()

@@ -16,7 +16,6 @@ from coengage.events.replay_log import NO_ITEM, Indexes, ReplayLog
 from coengage.events.schema import add_log_columns
 from coengage.index.formats import ITEM_IDS
 from coengage.jit.types import Array, UInt8
-from coengage.live.writer import LiveWriter
 from coengage.model.fusion import FusionInputs
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.engine import Engine
@@ -117,7 +116,7 @@ class Replay(NamedTuple):
         # Like a server, start with the events of the last pool window, which the version has read.
         window_start = np.searchsorted(log.times, cut_time_ms - 1000 * self.pool_window)
         engine.apply_events(self._read_events(int(window_start), self.cut, 0), cut_time_ms)
-        writer = LiveWriter(shard, self.manifest.event_weights)
+        (writer,) = engine.writers
         apply_events = writer.prepare_replay(self._read_events(self.cut, len(log.times), 1))
         live_counts, times = (log.count_earlier_events(rows) - self.cut).tolist(), log.times[rows].tolist()
         for query, (live_count, now_ms) in enumerate(zip(live_counts, times, strict=True)):

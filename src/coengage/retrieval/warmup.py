@@ -14,15 +14,19 @@ from coengage.core.rows import Rows
 from coengage.index.encoded_ids import encode_ids
 from coengage.jit.compile import get_declared_types
 from coengage.jit.intrinsics import get_address
-from coengage.live.activities import apply_activities, translate_keys
-from coengage.live.activity_summary import summarize_activities
+from coengage.live.changes import take_changes
+from coengage.live.counter_parts import add_counts, merge_own_rows, store_parts, subtract_counts
 from coengage.live.counters import load_item_counts
 from coengage.live.event_columns import intern_event_items, resolve_events
+from coengage.live.frames import intern_new_ids
+from coengage.live.item_queue_updates import add_queue_entries, remove_queue_entries
 from coengage.live.items import write_new_ids
-from coengage.live.pool import clear_pool
+from coengage.live.pool_updates import add_pool_entries, remove_pool_entries
+from coengage.live.removed_items import count_item_users, store_removed_words, update_orphans
 from coengage.live.user_deletions import delete_users
 from coengage.live.user_updates import apply_user_events
 from coengage.live.users import write_ring_ends
+from coengage.live.word_tables import load_groups, load_words, replace_groups, shift_times, store_words
 from coengage.live.writer import set_items_hidden
 from coengage.retrieval.attributes.matching import select_matching_rows
 from coengage.retrieval.attributes.updates import apply_attribute_rows, load_built_names, load_registered_items
@@ -34,13 +38,16 @@ from coengage.retrieval.response_json import write_responses
 from coengage.retrieval.result_messages import read_results, write_results
 from coengage.retrieval.routing import PACKED_REQUEST, route_requests
 
+_WORD_KERNELS = load_words, store_words, load_groups, replace_groups, shift_times
+_REMOVAL_KERNELS = count_item_users, store_removed_words, update_orphans
 # The groups take similar times to compile.
 KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (rank_requests,),
     (open_batch, choose_seeds, write_nodes, write_ids, write_degrees, write_list, resolve_events),
     (route_requests, write_responses, read_results, write_results, intern_event_items, write_ring_ends),
-    (apply_user_events, delete_users, set_items_hidden, write_new_ids, translate_keys),
-    (apply_activities, summarize_activities, clear_pool, load_item_counts),
+    (apply_user_events, delete_users, set_items_hidden, write_new_ids, intern_new_ids),
+    (add_pool_entries, remove_pool_entries, add_queue_entries, remove_queue_entries, take_changes, *_WORD_KERNELS),
+    (load_item_counts, add_counts, subtract_counts, merge_own_rows, store_parts, *_REMOVAL_KERNELS),
     (apply_attribute_rows, load_built_names, load_registered_items, select_matching_rows, lacks_records_for_terms),
 )
 

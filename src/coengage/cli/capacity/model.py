@@ -23,7 +23,6 @@ from coengage.core.memory_division import MemoryDivision, divide_memory
 from coengage.core.slots import SLOT_COUNT
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import WORD_SIZE
-from coengage.live.activity_log import COMPLETE_ACTIVITY_COUNT, ROW_SIZE
 from coengage.live.pool import PROTECTED_SECONDS
 from coengage.live.version_size import estimate_table_bytes
 from coengage.roles.controller.server_memory import MIN_REPLICAS_FOR_SWAP, UNPRUNABLE_SHARE
@@ -280,19 +279,15 @@ class Scenario:
         return self.memory.get_live_limits(round(self.version_bytes)).divide_memory().ring_bytes
 
     @property
-    def recent_activity_bytes(self) -> float:
-        """The pool's entries, and the activities that a server keeps for its peers."""
-        window, complete_count = _DEFAULTS.serving.pool_window, COMPLETE_ACTIVITY_COUNT / self.layout.shard_count
-        entry_count = min(self.workload.events_per_second * window, _MAX_POOL_ENTRIES_PER_CLUSTER * self.cluster_count)
-        activity_count = max(
-            min(self.shard_event_rate * window, complete_count), self.shard_event_rate * PROTECTED_SECONDS
-        )
-        return _POOL_ENTRY_BYTES * entry_count + ROW_SIZE * activity_count
+    def pool_entry_bytes(self) -> float:
+        """The entries of the last minute, which can need overflow blocks."""
+        entry_count = self.workload.events_per_second * PROTECTED_SECONDS
+        return _POOL_ENTRY_BYTES * min(entry_count, _MAX_POOL_ENTRIES_PER_CLUSTER * self.cluster_count)
 
     @property
     def server_memory_bytes(self) -> float:
         """Just before a switch. Unless it swaps, a server then holds the next version too."""
-        resident_bytes = self.version_bytes + self.recent_activity_bytes
+        resident_bytes = self.version_bytes + self.pool_entry_bytes
         next_bytes = resident_bytes + self.live_event_bytes * self.build_seconds / (
             self.build_seconds + self.workload.refresh_seconds
         )

@@ -40,10 +40,19 @@ def get_weight(context: Context) -> float:
 
 
 @compile_inline
+def _get_stripe(context: Context, request: RequestState, number: int) -> int:
+    """If there are over STRIPE_COUNT stripes, the user and the time select that many."""
+    stripe_count = context.live.pool.stripe_count
+    if stripe_count == STRIPE_COUNT:
+        return number
+    return (((request.profile.id_hash >> 16) & 0xFFFF) + context.live.clock.now_ms // 1000 + number) % stripe_count
+
+
+@compile_inline
 def plan_reads(context: Context, request: RequestState) -> None:
     pool = context.live.pool
-    for stripe in range(STRIPE_COUNT if request.cluster != NO_INDEX else 0):
-        prefetch_block(pool.words[get_word_index(pool, request.cluster, stripe, 0) :])
+    for number in range(STRIPE_COUNT if request.cluster != NO_INDEX else 0):
+        prefetch_block(pool.words[get_word_index(pool, request.cluster, _get_stripe(context, request, number), 0) :])
 
 
 @compile_inline
@@ -80,7 +89,8 @@ def _get_overflow_block(context: Context, request: RequestState, stripe: int, no
 @compile_helper
 def _prefetch_other_blocks(context: Context, request: RequestState, now: int) -> None:
     pool = context.live.pool
-    for stripe in range(STRIPE_COUNT):
+    for number in range(STRIPE_COUNT):
+        stripe = _get_stripe(context, request, number)
         _, levels, ages = load_block(pool.words[get_word_index(pool, request.cluster, stripe, 0) :], now)
         prefetch_block(_get_overflow_block(context, request, stripe, now))
         if (levels != 0) & (ages <= pool.window) & _ENTRY_LANES != _ENTRY_LANES:
@@ -96,7 +106,8 @@ def stage_entries(context: Context, request: RequestState, share: float) -> None
     pool, accumulator, now = context.live.pool, context.accumulator, context.live.clock.now_ms // 1000
     start, probe_factor = accumulator.end, round(_FULL_LEVEL_FACTOR * math.sqrt(context.ranking.probe_weight))
     _prefetch_other_blocks(context, request, now)
-    for stripe in range(STRIPE_COUNT):
+    for number in range(STRIPE_COUNT):
+        stripe = _get_stripe(context, request, number)
         block, full_end = (
             pool.words[get_word_index(pool, request.cluster, stripe, 0) :],
             accumulator.end + BLOCK_LENGTH - 1,

@@ -25,9 +25,9 @@ from coengage.roles.server.app.page_routes import create_traffic_route
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.app.storage_outage import StorageOutageCheck
 from coengage.roles.server.batching.interval import ARRIVAL_SUMS_BYTES
-from coengage.roles.server.feed.activity_streams import ACTIVITIES_PATH, CONNECT_TIMEOUT, ActivityService
 from coengage.roles.server.feed.degradation import DegradationMonitor
 from coengage.roles.server.feed.resources import FeedResources
+from coengage.roles.server.feed.table_sender import CONNECT_TIMEOUT, TABLES_PATH, TableService
 from coengage.roles.server.http.listener import open_listener
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.http.tls import read_public_certificate
@@ -109,14 +109,14 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         pacer = Pacer(lambda: sum(metrics.read_totals().responses.values()), settings.process_count)
         allocator = SharedFileAllocator(pacer, config.build.refresh_interval)
         files = await stack.enter_async_context(FileClient(config, pace_download=pacer.wait_for_bytes))
-        activities = ActivityService()
+        live_tables = TableService()
         session = await stack.enter_async_context(create_peer_session(config, CONNECT_TIMEOUT))
         log_writer = await stack.enter_async_context(LogWriter(config, etcd, files))
         tailer = await stack.enter_async_context(LogTailer(config, etcd, files, node_state.clock))
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
 
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)
-        resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, activities, session, tasks)
+        resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, live_tables, session, tasks)
         host = VersionLoader(config.serving, pool, tailer, resources, allocator, memory)
         pacer.is_log_late = lambda: host.is_log_late(serving_state.read().version)
         reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer, allocator, memory)
@@ -124,7 +124,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         retriever = Retriever(config, node_state, host.versions, shards, reconciler.confirm)
         context = ServerContext(config, etcd, files, log_writer, retriever, metrics, ROUTES, degradation.get_cause)
         file_service = FileService(config, directory)
-        file_service.application.router.add_get(ACTIVITIES_PATH, activities.handle_subscription)
+        file_service.application.router.add_get(TABLES_PATH, live_tables.handle_subscription)
         file_service.application.add_routes([create_traffic_route(context)])
         await stack.enter_async_context(file_service)
         routes = RouteTable(ROUTES)

@@ -51,7 +51,7 @@ class LiveFeed:
         self.exchange.resume(version)
 
     def has_inexact_removal(self) -> bool:
-        return self._is_obsolete or self.exchange.has_inexact_removal()
+        return self._is_obsolete or self._loaded.local_shard.live.status.has_inexact_removal
 
     def list_degradations(self) -> Iterator[str]:
         """Yield each cause for which some responses now have `pool_degraded`."""
@@ -61,9 +61,9 @@ class LiveFeed:
         elif loaded.is_lagging():
             yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
         if live.status.has_unknown_types:
-            yield "the log has events of a type that events.weights lacks on some server, or lacked in this build"
+            yield "the log has events of a type that events.weights lacks on this server, or lacked in this build"
         if live.status.has_dropped_events:
-            yield "events were dropped, because the IDs of new and hidden items fill a server's live memory"
+            yield "events were dropped, because the IDs of new and hidden items fill the live memory"
         if self.fill_monitor.has_lost_events():
             yield "some users' oldest events since the cut were overwritten, because the events fill the live memory"
         if live.attributes.totals.incomplete_attributes or live.attributes.totals.has_dropped_names:
@@ -81,7 +81,6 @@ class LiveFeed:
         if chunk.deletions.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(lambda: self._writer.apply_deletions(chunk.deletions))
-            await _call(self._writer.tables.resolve_removals, is_inline=False)
         if chunk.events.num_rows > _MAX_INLINE_EVENTS or (chunk.events.num_rows and self._pending):
             await self._apply_in_background(lambda: self._apply_events(chunk, is_inline=False))
         elif chunk.events.num_rows:
@@ -139,13 +138,7 @@ class LiveFeed:
         async with self._prepare_lock:
             arguments = chunk.events, self._clock.get_time_ms(), self._previous_read_ms, self._choose_thread_count()
             write_events = await _call(lambda: self._writer.prepare_events(*arguments), is_inline)
-
-        def write_chunk() -> None:
-            write_events()
-            if chunk.offset:
-                self._writer.tables.complete_offset(chunk.offset)
-
-        await self._write(write_chunk, is_inline)
+        await self._write(write_events, is_inline)
 
 
 async def _call(function: Callable[[], Result], is_inline: bool) -> Result:

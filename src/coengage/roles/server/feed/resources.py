@@ -7,7 +7,7 @@ from typing import NamedTuple
 import aiohttp
 
 from coengage.core.clock import SteadyClock
-from coengage.roles.server.feed.activity_streams import ActivityService
+from coengage.roles.server.feed.table_sender import TableService
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.shards.client import ShardClient
 
@@ -17,6 +17,6 @@ class FeedResources(NamedTuple):
     clock: SteadyClock
     pacer: Pacer
     shards: ShardClient
-    activities: ActivityService
+    tables: TableService
     session: aiohttp.ClientSession
     tasks: asyncio.TaskGroup  # An unexpected error in one of its tasks stops the node.

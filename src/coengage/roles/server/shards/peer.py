@@ -16,7 +16,7 @@ from coengage.transport.peer_transport import PeerTransport
 
 SHARD_PORT_OFFSET = 1
 PING, READ = range(2)  # Kinds of request frames.
-# Kinds of reply frames. A LAGGING replica trails the log, and a DEGRADED one only the activities of some shard.
+# Kinds of reply frames. A LAGGING replica trails the log, and a DEGRADED one only the changes of some shard.
 FRESH, DEGRADED, LAGGING, REFUSED, OVERLOADED = range(5)
 # Called with the reply's kind and payload. A lost connection counts as REFUSED.
 ReplyCallback: TypeAlias = Callable[[int, Buffer], None]

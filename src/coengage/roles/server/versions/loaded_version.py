@@ -36,7 +36,7 @@ class VersionLocation(NamedTuple):
     files_path: Path
     live_path: Path
     # Two float64 times of `read_clock`, or 0: the start of the last applied log read, and of the last one that the
-    # activities of all shards have reached.
+    # changes of all shards have reached.
     freshness_path: Path
     live_limits: LiveLimits = LiveLimits()
 

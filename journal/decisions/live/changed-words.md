@@ -1,0 +1,66 @@
+# Shards exchange changed words
+
+This supersedes the activity log of [live-broadcast.md](live-broadcast.md), and the checksums, backlog and error bounds of [user-removal.md](user-removal.md).
+
+## Problem
+
+Every server applied every event of the cluster, on one thread, at 274 to 542 ns each: 2.4 cores at 5M events/s. A sender kept its activities for
+late subscribers, and thinned the old ones, so replicas had different counts. A deletion subtracted one replica's events from sums that another had
+built, so a checksum guarded each change of replica, and a mismatch rebuilt all tables under the flag. In a run on separate machines, 43 of 44 servers did that.
+Exact removal also needed five sparse arrays by item. Among 2.2B items, an event on an untouched item took 11 kB.
+
+## Design
+
+| Table | A shard owns | A receiver |
+| --- | --- | --- |
+| Cluster queues | Whole stripes. Beyond 16 shards there are more stripes, and a request draws from 16 in rotation. | Stores the word |
+| Item queues | The cells of its stripes | Stores the word |
+| Counters | One part per item, which it counts in doubles | Stores the part, and sums the item's parts again |
+| Removed items | One word per item: its deleted users in the version, and whether it has a live user | Blocks an item whose deleted users reach its degree |
+
+A writer sets a bit per changed row. After each read of the log, it sends the current values of those rows. Every message is idempotent, so nothing
+depends on what a receiver had before. For shard counts that divide 16, the words are the same as with one shard.
+
+**Bytes.** A stream gets 40 MB/s divided by the other shards. Pool words and the changes of deletions always go, and complete the frame's offset. Counters get two thirds of the
+rest, which is at least a quarter. A deletion marks every cell that its user could have had, because a receiver may still hold a word that the owner has since overwritten.
+
+**Sources.** A stream that is late, or whose source is leaving, opens connections to the other replicas, which send only their offsets. It asks the first that is current, and has
+passed all applied deletions, for a snapshot. So replicas that are all late cause no snapshot. Replicas place pool entries differently, so a queue must come from one
+source. The snapshot replaces whole clusters in order, and the old stream keeps those that it has not reached. The lower of the two offsets counts meanwhile. Once the pool is
+complete, the new offset counts alone, unless it passes a deletion. Counter parts carry the subscription's number, and the snapshot's end clears the older ones.
+
+A swap needs no message: a displaced server leaves the routes 5 s before it unloads.
+
+## Measurements
+
+MEASUREMENTS
+
+## Options and wrong guesses
+
+- **A full table of parts per shard,** as in the prototype, takes 5.4 GB with 20 shards. The parts now take as much as the counters, and items share them sooner: from 524,000 keys.
+- **Mirroring counter rows** fails, because the key of a new item differs by server. Receivers place a part by their own key, and a deletion sends an empty part by item.
+- **Adding the difference of a part** to the sum would avoid reading the other parts, but drifts in fixed point. Summing again also makes all servers round alike.
+- **Fixed-point counts on the owner** need the error bounds that this change deletes. Doubles cost 32 more bytes per row.
+- **Deciding "has a live user" by the counters alone** blocks an item whose row another has taken. A hashed count errs the other way, and breaks the promise. So a server has
+  one byte per item, and shards state their live users for the few items whose other users are all deleted.
+- **One budget for counters and item queues** sent no item queue word at all in the first run with a full pool, because a block of counters always overdrew it. Each table now carries its own excess.
+- **Leaders without a counter** made every takeover of a part update the leaders, which reads the bitmap of blocked items. A leader now always has its counter. That took the
+  counters from about 850 to 400 ns per event, in runs that also differed in the users and in the machine's load.
+- **A limit of 80 MB/s** met the target of 100, but the small separate machines saturate near 85 MB/s beside requests, and then all their streams are late.
+- A 64-bit multiplicative hash crashed a kernel: numba declares signed products free of overflow, so LLVM removed the mask.
+
+## Known issues
+
+| Issue | Result |
+| --- | --- |
+| swaps-1 | Gone. Nothing is rebuilt. |
+| owners-1 | Gone. Only the owner keeps a cell's user, so it can afford all 64 bits. |
+| removal6-1 | Gone. A row records the number of the event that took it, and the ring each event's number. |
+| journal-32 | Sampled counts and the order of nearly equal counts are gone. A deletion no longer restores replaced entries at all. That needs a history of the queues, and any bounded one has the same case. |
+| history-3 | Stays. A deletion that takes over a second must set the flag anyway, because its items are still shown. Hides that passed it would not end that flag, and they write the same leaders. |
+
+## Limits
+
+- A receiver's bytes and CPU still grow with the rate of pool words: 12 bytes per event, and more when queues overflow.
+- A source that goes silent leaves a gap as long as the pool's snapshot. At the reference size, that exceeds `pool_max_lag` for a part of a second on that source's subscribers.
+- The pool's overflow blocks are allocated on first use, so they are bounded but not part of the declared tables.

@@ -1,0 +1,139 @@
+"""Sends a shard's part of the shared tables to its subscribers among the other shards' servers.
+
+A subscriber first gets the time of the live state, and then frames without sections, which show this replica's
+progress. After it has sent START_MESSAGE, it gets all changes, and a snapshot between them.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from aiohttp import web
+
+from coengage.core.clock import SteadyClock, read_clock
+from coengage.core.tasks import cancel_tasks
+from coengage.live.frame_writer import FrameWriter
+from coengage.live.frames import Frame
+from coengage.live.table_writer import TableWriter
+
+TABLES_PATH = "/v1/live-tables"
+START_MESSAGE = "start"
+CONNECT_TIMEOUT = 2.0
+_MAX_QUEUED_BYTES, _MAX_QUEUED_FRAMES = 128 << 20, 1000  # A subscriber that is further behind needs another snapshot.
+MAX_INLINE_BYTES = 200_000  # Of a frame. That is under 1 ms of work.
+
+# `write(function, is_inline)` calls `function` after all earlier writes of the live state, even if it is cancelled.
+Write = Callable[[Callable[[], None], bool], Awaitable[None]]
+
+
+class _Subscriber:
+    def __init__(self, transport: asyncio.Transport) -> None:
+        self.transport, self.is_started = transport, False
+        self.frames: deque[bytes] = deque()  # Writes append to it, so it has the order in which the tables were read.
+        self.has_frames = asyncio.Event()
+
+    async def send_frames(self, socket: web.WebSocketResponse) -> None:
+        while self.frames:
+            await socket.send_bytes(self.frames.popleft())
+
+
+class TableSender:
+    def __init__(self, tables: TableWriter, clock: SteadyClock, write: Write) -> None:
+        self._tables, self._frames, self._clock, self._write = tables, FrameWriter(tables), clock, write
+        self.subscribers: set[_Subscriber] = set()
+        self._header: Frame | None = None  # Of the last frame of changes. The replay precedes the first.
+        self._frame_size = 0  # Of the last frame.
+        self._is_closed = self._has_urgent_changes = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        for subscriber in list(self.subscribers):  # A write to a paused one would keep the live state mapped.
+            subscriber.transport.abort()
+
+    async def send_changes(self, offset: int, is_small: bool) -> None:
+        """Call this whenever a read of the log has been applied, up to `offset`."""
+        self._has_urgent_changes = True
+        while self._has_urgent_changes:
+            await self._write(lambda: self._queue_changes(offset), is_small and self._frame_size <= MAX_INLINE_BYTES)
+            self._notify_subscribers()
+
+    async def serve_subscriber(self, socket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
+        if self._is_closed:
+            return
+        self.subscribers.add(subscriber := _Subscriber(transport))
+        if self._header:
+            subscriber.frames.append(msgspec.msgpack.encode(self._header))
+        try:
+            await socket.send_str(str(self._clock.get_time_ms()))
+            if await self._send_until_message(socket, subscriber) == START_MESSAGE:
+                await self._send_snapshot(socket, subscriber)
+                await self._send_until_message(socket, subscriber)
+        finally:
+            self.subscribers.discard(subscriber)
+
+    async def _send_until_message(self, socket: web.WebSocketResponse, subscriber: _Subscriber) -> object:
+        """Return the data of the subscriber's next message, or of the connection's end."""
+        message = asyncio.create_task(socket.receive())
+        message.add_done_callback(lambda _: subscriber.has_frames.set())
+        try:
+            while not message.done():
+                subscriber.has_frames.clear()
+                await subscriber.send_frames(socket)
+                await subscriber.has_frames.wait()
+            return message.result().data
+        finally:
+            await cancel_tasks(message)
+
+    async def _send_snapshot(self, socket: web.WebSocketResponse, subscriber: _Subscriber) -> None:
+        sections, is_complete = self._frames.generate_snapshot(), False
+
+        def queue_section() -> None:
+            nonlocal is_complete
+            subscriber.is_started = True
+            if section := next(sections, None):
+                subscriber.frames.append(msgspec.msgpack.encode(self._frames.create_frame(0, [section], True)))
+            is_complete = section is None
+
+        while not is_complete:
+            await self._write(queue_section, False)
+            await subscriber.send_frames(socket)
+
+    def _queue_changes(self, offset: int) -> None:
+        previous_header = self._header
+        if any(subscriber.is_started for subscriber in list(self.subscribers)):
+            sections, self._has_urgent_changes = self._frames.collect_changes(read_clock())
+        else:
+            sections, self._has_urgent_changes = [], False
+            self._frames.discard_changes()
+        frame = self._frames.create_frame(0 if self._has_urgent_changes else offset, sections)
+        self._header, self._frame_size = msgspec.structs.replace(frame, sections=[]), frame.get_size()
+        if frame != previous_header:
+            messages = msgspec.msgpack.encode(self._header), msgspec.msgpack.encode(frame)
+            for subscriber in list(self.subscribers):  # One that the event loop adds later gets the new header.
+                subscriber.frames.append(messages[subscriber.is_started])
+
+    def _notify_subscribers(self) -> None:
+        for subscriber in self.subscribers:
+            frames = subscriber.frames.copy()  # A snapshot's write may be appending to it.
+            if len(frames) > _MAX_QUEUED_FRAMES or sum(map(len, frames)) > _MAX_QUEUED_BYTES:
+                subscriber.transport.abort()
+            if subscriber.frames:
+                subscriber.has_frames.set()
+
+
+class TableService:
+    def __init__(self) -> None:
+        # By version and shard. After a retraction, two versions of one graph have different tables.
+        self.senders: dict[tuple[int, int], TableSender] = {}
+
+    async def handle_subscription(self, request: web.Request) -> web.StreamResponse:
+        sender = self.senders.get((int(request.query["version"]), int(request.query["shard"])))
+        if sender is None or (transport := request.transport) is None:
+            raise web.HTTPNotFound
+        socket = web.WebSocketResponse(compress=False, timeout=CONNECT_TIMEOUT)
+        with contextlib.suppress(OSError):
+            await socket.prepare(request)
+            await sender.serve_subscriber(socket, transport)
+        return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.

@@ -1,0 +1,141 @@
+"""The choice of a stream's source among the replicas of another shard, and the limit on its bytes."""
+
+import asyncio
+
+import pytest
+
+from coengage.live import frame_writer
+from coengage.log.tail.subscription import LogChunk
+from coengage.retrieval.requests import U2U2I
+from coengage.roles.server.feed import table_sender, table_stream
+from tests.server import test_live_feed
+from tests.server.test_live_feed import SECOND_SHARD_USERS, create_chunk
+from tests.server.test_user_removal import get_response
+from tests.support.live_events import NOW_MS, create_deletions
+from tests.support.waiting import wait_until_async
+
+cluster = test_live_feed.cluster
+
+
+async def start_servers(cluster, chunks=()):
+    """Return two replicas, and the stream and the server that has the first as its source."""
+    first, receiver = await cluster.start_server(1), await cluster.start_server(0)
+    await first.apply_log(chunks, 1)
+    await receiver.wait_for_streams(1)
+    await (second := await cluster.start_server(1)).apply_log(chunks, 1)
+    return first, second, receiver.feed.exchange._streams[0], receiver
+
+
+async def wait_for_subscriber(server, stream, overdue_offset):
+    async def has_subscriber():
+        stream.set_overdue_offset(overdue_offset)
+        return server.feed.exchange._sender.subscribers
+
+    await wait_until_async(has_subscriber, "a subscriber")
+    await asyncio.sleep(0.1)  # For the receiver's decision.
+
+
+async def test_replica_that_is_as_late_as_the_source_sends_no_snapshot(cluster):
+    _, second, stream, _ = await start_servers(cluster)
+    await wait_for_subscriber(second, stream, 2)
+    assert not any(subscriber.is_started for subscriber in second.feed.exchange._sender.subscribers)
+
+
+async def test_successor_must_have_passed_an_applied_deletion(cluster):
+    """A deletion can pass events, so it can be ahead of the offset."""
+    users = SECOND_SHARD_USERS[:1]
+    first, second, stream, receiver = await start_servers(cluster, [create_chunk(["seed", "private"], 1, users)])
+    await first.apply_log([deletion := LogChunk(deletions=create_deletions(users, 5))], 2)
+    await receiver.wait_for_streams(2)
+    await first.feed.close()
+    await second.apply_log([], 3)
+    await wait_for_subscriber(second, stream, 3)
+    assert stream.applied_offset == 2
+    await second.apply_log([deletion], 4)
+    await receiver.wait_for_streams(4)
+    assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == []
+
+
+async def test_leaving_source_continues_until_the_snapshot_is_complete(cluster, monkeypatch):
+    first, second, stream, receiver = await start_servers(cluster)
+    may_send, send_snapshot = asyncio.Event(), table_sender.TableSender._send_snapshot
+
+    async def send_later(sender, socket, subscriber):
+        await sender._send_until_message(Blocker(socket), subscriber)
+        await send_snapshot(sender, socket, subscriber)
+
+    class Blocker:
+        def __init__(self, socket):
+            self.send_bytes, self.data = socket.send_bytes, None
+
+        async def receive(self):
+            await may_send.wait()
+            return self
+
+    monkeypatch.setattr(table_sender.TableSender, "_send_snapshot", send_later)
+    cluster.servers.remove(first)
+    await wait_for_subscriber(second, stream, 1)
+    for server in first, second:
+        await server.apply_log([create_chunk(["seed", "new"], 2, SECOND_SHARD_USERS[:1])], 2)
+    await receiver.wait_for_streams(2)
+    assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]
+    may_send.set()
+
+    async def has_left():
+        return not first.feed.exchange._sender.subscribers
+
+    await wait_until_async(has_left, "the end of the first subscription")
+    assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]
+
+
+async def test_changes_of_source_are_rate_limited(cluster, monkeypatch):
+    monkeypatch.setattr(table_stream, "_MIN_CHANGE_DELAY", 3600)
+    monkeypatch.setattr(table_stream, "_MAX_CHANGE_DELAY", 3600)
+    monkeypatch.setattr(table_stream, "_QUIET_PERIOD", 3600)
+    first, second, stream, receiver = await start_servers(cluster)
+    await second.apply_log([], 2)
+    await receiver.wait_for_streams(2)
+    await first.apply_log([], 3)
+    stream.set_overdue_offset(3)
+    await asyncio.sleep(0.3)
+    assert stream.applied_offset == 2
+    await second.feed.close()  # The limit doesn't apply without a source.
+    await receiver.wait_for_streams(3)
+
+
+async def test_stream_returns_to_the_preferred_replica(cluster, monkeypatch):
+    first, second, stream, receiver = await start_servers(cluster)
+    await second.apply_log([], 2)
+    await receiver.wait_for_streams(2)
+    await first.apply_log([], 2)
+    monkeypatch.setattr(table_stream, "_QUIET_PERIOD", 0)
+
+    async def has_returned():
+        await receiver.apply_log([], 2)
+        return stream._source.address.endswith(f":{first.http.port}")
+
+    await wait_until_async(has_returned, "the first replica")
+
+
+async def test_counters_wait_for_bytes_without_the_flag(cluster, monkeypatch):
+    monkeypatch.setattr(frame_writer, "RECEIVED_BYTES_PER_SECOND", 0)
+    first, _, _, receiver = await start_servers(cluster)
+    await first.apply_log([create_chunk(["seed", "trend"], 2, SECOND_SHARD_USERS[:50])], 2)
+    await receiver.wait_for_streams(2)
+    assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == ["trend"]
+    assert not receiver.loaded.local_shard.live.counters.items.values["user_count"].any()
+
+
+@pytest.mark.parametrize("skew_ms", [-3_600_000, 0, 3_600_000])
+async def test_words_are_converted_to_the_receivers_clock(cluster, skew_ms):
+    """A frame's delay is no difference of the clocks."""
+    sender, receiver = await cluster.start_server(1), await cluster.start_server(0, NOW_MS + skew_ms)
+    await sender.apply_log([], 1)
+    await receiver.wait_for_streams(1)
+    receiver.now_ms += 50_000
+    await sender.apply_log([create_chunk(["seed", "trend"], 2, SECOND_SHARD_USERS)], 2)
+    await receiver.wait_for_streams(2)
+    sender.now_ms += 50_000
+    await sender.apply_log([], 2)
+    for options in {}, {"seed_items": [b"seed"]}:
+        assert get_response(receiver, **options) == get_response(sender, **options)
