@@ -56,6 +56,20 @@ async def test_successor_must_have_passed_an_applied_deletion(cluster):
     assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == []
 
 
+@pytest.mark.parametrize("has_new_source", [False, True])
+async def test_deletion_expires_the_cached_trending_list(cluster, has_new_source):
+    """The clock stands still, so the cache has no other reason to expire."""
+    users = SECOND_SHARD_USERS[:30]
+    first, second, _, receiver = await start_servers(cluster, [create_chunk(["private"], 1, users)])
+    source = second if has_new_source else first
+    assert all("private" in server.recommend()["items"] for server in (source, receiver))
+    if has_new_source:
+        await first.feed.close()
+    await source.apply_log([LogChunk(deletions=create_deletions(users, 2))], 2)
+    await receiver.wait_for_streams(2)
+    assert not any("private" in server.recommend()["items"] for server in (source, receiver))
+
+
 async def test_leaving_source_continues_until_the_snapshot_is_complete(cluster, monkeypatch):
     first, second, stream, receiver = await start_servers(cluster)
     may_send, send_snapshot = asyncio.Event(), table_sender.TableSender._send_snapshot

@@ -47,6 +47,8 @@ MEASUREMENTS
 - **Leaders without a counter** made every takeover of a part update the leaders, which reads the bitmap of blocked items. A leader now always has its counter. That took the
   counters from about 850 to 400 ns per event, in runs that also differed in the users and in the machine's load.
 - **A limit of 80 MB/s** met the target of 100, but the small separate machines saturate near 85 MB/s beside requests, and then all their streams are late.
+- **The fault test found deleted users' items without the flag,** in 4 responses within 0.1 s after a shard's restart. Readers cache the trending list for that long, and only the
+  deleted rebuild had expired it. Now every deletion and snapshot does.
 - A 64-bit multiplicative hash crashed a kernel: numba declares signed products free of overflow, so LLVM removed the mask.
 
 ## Known issues

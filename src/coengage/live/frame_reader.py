@@ -89,6 +89,8 @@ class FrameReader:
         self._import_keys(section, parts["key"], np.ones(len(parts), np.bool_))
         parts["first_time"] = (parts["first_time"] + np.int64(clock_difference)).clip(0)
         self._replace_parts(parts, generation, epoch + clock_difference - self._live.clock.epoch)
+        if section.has_removals:
+            self._tables.expire_trending()
 
     def _replace_parts(self, parts: NDArray[np.void], generation: int, epoch_difference: int) -> None:
         store_parts(self._tables.counter_parts, self.shard, Array(CounterPart, parts), generation, epoch_difference)
@@ -100,6 +102,7 @@ class FrameReader:
         earlier_parts = stored[(stored["generation"] != 0) & (stored["generation"] < self.generation)]
         earlier_parts["generation"] = 0
         self._replace_parts(earlier_parts, self.generation, 0)
+        self._tables.expire_trending()
 
     def _store_removed_words(self, section: Section, generation: int) -> None:
         words = np.frombuffer(section.values, np.int64)

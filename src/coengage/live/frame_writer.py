@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -123,7 +124,7 @@ class FrameWriter:
         parts = self._own_parts[keys % len(self._own_parts)].view(get_dtype(CounterPart))
         parts["generation"][parts["key"] != keys] = 0
         parts["key"] = keys
-        return self._export_parts(parts)
+        return msgspec.structs.replace(self._export_parts(parts), has_removals=True)
 
     def _export_parts(self, parts: NDArray[np.void]) -> Section:
         section = Section(COUNTER_PARTS, parts.view(np.uint8).data)

@@ -24,6 +24,7 @@ class Section(msgspec.Struct, array_like=True):
     new_count: int = 0
     new_ids: memoryview = memoryview(b"")
     end_group: int = 0  # In a snapshot of a word table: it has all nonzero words since the previous section's end.
+    has_removals: bool = False  # Deletions have lowered these counter parts.
 
     def get_size(self) -> int:
         return self.values.nbytes + self.rows.nbytes + self.new_ids.nbytes

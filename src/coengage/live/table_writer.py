@@ -87,6 +87,10 @@ class TableWriter:
             has_abandoned_item = update_orphans(self.removed_items, Array(UInt32, keys), Array(UInt32, degrees))
             self._live.status.has_inexact_removal |= self.removed_items.is_full or (has_abandoned_item and not is_exact)
 
+    def expire_trending(self) -> None:
+        """Readers cache that list. It must lack a deleted user's items as soon as their responses lack the flag."""
+        self._live.items.totals.change_count += 1
+
     def _apply_removals(self, fields: NDArray[np.void], keys: Array[UInt32]) -> None:
         removals, item_keys = Array[Activity](Activity, fields), keys.values[::KEYS_PER_ACTIVITY][: len(fields)]
         self.activity_count += len(removals)
@@ -97,6 +101,7 @@ class TableWriter:
         subtract_counts(self.counter_parts, removals, keys)
         self.merge_counters()
         self.update_orphans(item_keys)
+        self.expire_trending()
         if self.shard.manifest.shard_count > 1:
             self.removed_keys.append(np.unique(item_keys[fields["count_level"] != 0]))
 
