@@ -33,7 +33,7 @@ A swap needs no message: a displaced server leaves the routes 5 s before it unlo
 
 ## Measurements
 
-MEASUREMENTS
+`benchmarks.live_tables` has the tables of 2.9B nodes in 10 shards, and one shard with a single stripe.
 
 ## Options and wrong guesses
 
