@@ -11,6 +11,7 @@ import click
 import numpy as np
 
 ROLES = "storage", "server", "worker", "s3"
+PRODUCT_LABELS = *ROLES, "controller", "request", "ingest", "coengage", "etcd"
 TICKS_PER_SECOND = 100
 
 
@@ -40,7 +41,7 @@ def measure_machine(samples, start_time, end_time):
             for kind, name, column in ("network", "received", 0), ("disks", "written", 1):
                 sizes = [row[column] - previous[kind].get(key, row)[column] for key, row in sample[kind].items()]
                 totals[name] += max(sizes, default=0) * weight * 1024 / 1e6  # Tunnels and partitions repeat bytes.
-    totals["product"] = sum(totals[f"process {label}"] for label in (*ROLES, "request", "ingest", "controller"))
+    totals["product"] = sum(totals[f"process {label}"] for label in PRODUCT_LABELS)
     return totals
 
 

@@ -217,14 +217,16 @@ def compute_checksum(events):
     return sum(hashes) & _MASK
 
 
-def _hash_short_texts(column):
+def _hash_texts(column):
     texts = column.cast("string").cast("binary").to_numpy().astype("S")
-    assert texts.itemsize <= 8, f"a text of {texts.itemsize} bytes exceeds one word"
-    states = (np.char.str_len(texts) + 1).astype(np.uint64) * _GOLDEN_RATIO
-    return _mix_words(states, [texts.astype("S8").view("<u8")])
+    sizes, word_count = np.char.str_len(texts), -(-texts.itemsize // 8)
+    states = (sizes + 1).astype(np.uint64) * _GOLDEN_RATIO
+    for index, words in enumerate(texts.astype(f"S{8 * word_count}").view("<u8").reshape(-1, word_count).T):
+        states = np.where(sizes > 8 * index, _mix_words(states, [words]), states)
+    return states
 
 
 def compute_table_checksum(events):
-    """Return `compute_checksum` of an Arrow table whose IDs and event types have at most 8 bytes."""
+    """Return `compute_checksum` of an Arrow table."""
     timestamps = events["timestamp"].to_numpy().astype(np.uint64)
-    return int(_hash_event(*(_hash_short_texts(events[name]) for name in _TEXT_FIELDS), timestamps).sum())
+    return int(_hash_event(*(_hash_texts(events[name]) for name in _TEXT_FIELDS), timestamps).sum())
