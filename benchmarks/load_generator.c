@@ -236,8 +236,9 @@ static void send_attempt(Connection *connection, Request *request) {
     else if (connection->descriptor < 0) open_connection(connection);
 }
 
+// A load balancer does not read pool_degraded.
 static int get_cost(const Endpoint *endpoint, double now) {
-    return (endpoint->degraded_until > now) << 24 | endpoint->outstanding_count;
+    return (is_routing && endpoint->degraded_until > now) << 24 | endpoint->outstanding_count;
 }
 
 static Endpoint *select_cheaper(Endpoint *best, Endpoint *endpoint, double now) {

@@ -1,5 +1,6 @@
 """Where the time goes in a run of steps.sh. DIRECTORY has each machine's output directory."""
 
+import contextlib
 import json
 import lzma
 from collections import Counter, defaultdict
@@ -16,7 +17,12 @@ TICKS_PER_SECOND = 100
 
 
 def read_json_lines(text):
-    return [json.loads(line) for line in text.splitlines() if line.startswith("{") and line.endswith("}")]
+    """Skip other lines, such as those that a full disk or a power loss has cut."""
+    records = []
+    for line in text.splitlines():
+        with contextlib.suppress(ValueError):
+            records.append(json.loads(line))
+    return records
 
 
 def read_samples(directory, role):
