@@ -21,6 +21,15 @@ def test_first_build_starts_after_a_minute_of_events():
         assert get_reason(schedule, now) == ("first events" if now == 60 else None)
 
 
+def test_first_build_waits_for_an_import_on_workers_for_at_most_the_refresh_interval():
+    schedule = Schedule(3600)
+    schedule.observe_log(1, 100, is_importing=True)
+    assert [get_reason(schedule, now) for now in (200, 3699, 3700)] == [None, None, "first events"]
+    assert get_reason(schedule, 200, is_requested=True) == "request"
+    schedule.observe_log(1, 200)
+    assert get_reason(schedule, 200) == "first events"
+
+
 def test_later_builds_start_on_age_request_or_lost_shard():
     schedule = Schedule(3600)
     assert [get_reason(schedule, 0, age) for age in (3599, 3600)] == [None, "refresh"]

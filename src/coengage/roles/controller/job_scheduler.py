@@ -15,6 +15,7 @@ from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.etcd.client import Compare, KeyValue, Put
 from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.log.imports.jobs import read_next_job
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.read.cut import read_newest_offset
 from coengage.log.read.retractions import read_retraction_offset
@@ -153,7 +154,8 @@ class JobScheduler:
         if offset and not self._schedule.has_observed_events:
             for segment in (await read_catalog(self._leadership.etcd)).history_segments[:1]:
                 log_age = max(time.time() - segment.acknowledged_at / 1000, 0)
-        self._schedule.observe_log(offset, read_clock(), log_age)
+        is_importing = await read_next_job(self._leadership.etcd) is not None
+        self._schedule.observe_log(offset, read_clock(), log_age, is_importing)
 
     async def _run_build(self, reason: str, request_id: int) -> None:
         start_time = read_clock()

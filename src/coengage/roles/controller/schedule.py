@@ -16,6 +16,7 @@ class Schedule:
     _log_offset: int = 0
     _first_event_time: float = float("inf")
     _last_event_time: float = float("inf")
+    _is_importing: bool = False
     _retry_time: float | None = None
     _earliest_refresh_time: float = float("-inf")
     _held_start_time: float = float("-inf")
@@ -24,8 +25,13 @@ class Schedule:
     def has_observed_events(self) -> bool:
         return self._log_offset > 0
 
-    def observe_log(self, log_offset: int, now: float, log_age: float = 0.0) -> None:
-        """Record the offset of the newest event, or 0 if there is none. Needed only before the first version."""
+    def observe_log(self, log_offset: int, now: float, log_age: float = 0.0, is_importing: bool = False) -> None:
+        """Record the offset of the newest event, or 0 if there is none. Needed only before the first version.
+
+        The first build waits for a running import on workers, for at most `refresh_interval`. It would take the
+        import's workers, and delay the build that has all of the events.
+        """
+        self._is_importing = is_importing
         if log_offset != self._log_offset:
             self._log_offset, self._last_event_time = log_offset, now
             self._first_event_time = min(self._first_event_time, now - log_age)
@@ -73,4 +79,6 @@ class Schedule:
                 return "server request"
             return "refresh" if graph_age >= self.refresh_interval and now >= self._earliest_refresh_time else None
         due_time = min(self._last_event_time + FIRST_BUILD_IDLE_SECONDS, self._first_event_time + FIRST_BUILD_MAX_DELAY)
+        if self._is_importing:
+            due_time = self._first_event_time + self.refresh_interval
         return "first events" if now >= due_time else None
