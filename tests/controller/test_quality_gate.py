@@ -8,10 +8,12 @@ import time
 from dataclasses import replace
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 from playwright.sync_api import expect
 
 from coengage import Client, CoengageError
+from coengage.build.stages.quality import ListSample, compare_samples
 from coengage.config import Config, parse_config
 from coengage.core.manifest import GraphQuality
 from coengage.core.write_ids import generate_write_id
@@ -50,6 +52,21 @@ def test_only_large_and_significant_changes_are_deviations(changes, baseline, ex
     assert [text.split()[0] for text in list_deviations(SERVED, graph, recent_graphs)] == expected_names
     for served in replace(SERVED, event_count=1000), replace(SERVED, history_complete=False):
         assert list_deviations(served, graph, recent_graphs) == []
+
+
+@pytest.mark.parametrize("item_count", [1000, 1_500_000])
+def test_first_comparison_of_lists_suits_the_size_of_the_catalog(item_count):
+    generator, users = np.random.default_rng(0), np.arange(2000, dtype=np.uint64)
+
+    def create_sample(time_ms, first_item):
+        lists = generator.integers(first_item, first_item + item_count, (2000, 50), np.uint64)
+        return ListSample(users + time_ms * 2000, np.full(2000, time_ms), lists[:, 0], lists)
+
+    served = create_sample(0, 1)
+    for first_item, expected_names in (1, []), (1 + item_count, ["list_overlap"]):
+        recent = create_sample(1, first_item)
+        graph = replace(SERVED, quality=compare_samples(served, recent, served))
+        assert [text.split()[0] for text in list_deviations(SERVED, graph, [])] == expected_names
 
 
 @pytest.mark.parametrize(

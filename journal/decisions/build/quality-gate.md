@@ -34,6 +34,8 @@ they grew over 50% more, except on DeskDrop.
 
 - Overlap was expected to be the main signal, and is the weaker one: the neighbors of a wrong item are its users' valid items.
 - Healthy recall ranges from 0.08 to 0.71, so the limit is relative to the last published value. A fifth passes even a day of news, barely.
+- The default overlap of 50% was wrong for large catalogs. With 103M items, the sample's 100,000 entries cover little, and a healthy second
+  graph was held at 7.4%. The served sample's leave-one-out overlap estimates a healthy graph's at any size, so the default is at most that.
 - A day of news and a fault overlap equally, but a hold lasts under 3 hours.
 - The share of the users' newest items that the served sample knows was 0 for every item prefix that lasted a whole interval. It
   was also 0.09 after a day of news, and says little about random valid items, so it was left out. It could cover the sites

@@ -38,6 +38,7 @@ class GraphQuality:
     list_count: int = 0
     validation_recall: float | None = None  # The share of returning users whose newest item was in their served list.
     validation_count: int = 0
+    served_overlap: float = 1.0  # The share of the served sample's entries that are in another of its lists.
 
 
 @dataclass(frozen=True)

@@ -91,11 +91,13 @@ def compare_samples(served: ListSample, recent: ListSample, followed: ListSample
     before, after = select_columns(served, served_rows), select_columns(followed, rows)
     is_new = (after.newest_times > before.newest_times) & (after.newest_items != before.newest_items)
     is_hit = (before.lists == after.newest_items[:, None]).any(axis=1)[is_new]
+    _, item_counts = np.unique(served.lists[served.lists > 0], return_counts=True)
     return GraphQuality(
         list_overlap=float(np.isin(entries, served.lists).mean()) if len(entries) else None,
         list_count=int(np.count_nonzero(active.lists[:, 0])),
         validation_recall=float(is_hit.mean()) if len(is_hit) else None,
         validation_count=len(is_hit),
+        served_overlap=float(item_counts[item_counts > 1].sum() / max(item_counts.sum(), 1)),
     )
 
 

@@ -98,7 +98,7 @@ def list_deviations(
     recalls = ((quality.validation_recall, quality.validation_count) for quality in qualities)
     return [
         *_check_sizes(served, graph, min_served_sizes),
-        *_check_share("list_overlap", overlaps, DEFAULT_OVERLAP),
+        *_check_share("list_overlap", overlaps, min(DEFAULT_OVERLAP, graph.quality.served_overlap)),
         *_check_share("validation_recall", recalls, DEFAULT_RECALL),
     ]
 
