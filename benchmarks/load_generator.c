@@ -36,6 +36,7 @@ enum { MAX_ATTEMPTS = 4, MAX_REQUEST_SIZE = 1024, SLOW_MILLISECONDS = 50 };
 enum { CORRECT, DEGRADED, STALE, REFUSED, INVALID, VERSION_DECREASED, TIMED_OUT, OUTCOME_COUNT };
 static const char *OUTCOME_NAMES[] = {"correct", "degraded", "stale", "refused", "invalid", "version_decreased", "timed_out"};
 static const double TIMEOUT = 2.0, PROBE_INTERVAL = 0.25, ROUTE_INTERVAL = 5.0, AVOID_SECONDS = 0.02;
+static const double CHECK_INTERVAL = 1.0;  // Of a load balancer's readiness checks.
 static const double DEGRADED_AVOID_SECONDS = 0.5;
 // As in coengage.core.retry_budget.
 static const double RETRIES_PER_READ = 0.1, RETRY_DECAY_SECONDS = 20, RESERVED_RETRY_COUNT = 100;
@@ -373,8 +374,7 @@ static void check_endpoints(double failover_seconds, double now) {
             endpoint->is_down = true;
             for (int index = 0; index < connections_per_endpoint; index++) close_connection(&endpoint->connections[index]);
         } else if (silent_seconds > failover_seconds && !endpoint->is_silent) mark_endpoint_silent(endpoint);
-        bool needs_probe = is_routing || endpoint->probed_at <= -ROUTE_INTERVAL;  // Every client checks readiness once.
-        if (now - endpoint->probed_at > (endpoint->is_down ? PROBE_INTERVAL : needs_probe ? ROUTE_INTERVAL : INFINITY)) {
+        if (now - endpoint->probed_at > (endpoint->is_down ? PROBE_INTERVAL : is_routing ? ROUTE_INTERVAL : CHECK_INTERVAL)) {
             endpoint->probed_at = now - drand48() * PROBE_INTERVAL / 2;
             if (endpoint->probe_connection->attempt_count) close_connection(endpoint->probe_connection);
             send_attempt(endpoint->probe_connection, NULL);

@@ -8,6 +8,7 @@ import functools
 import random
 
 import numpy as np
+import pyarrow.compute as pc
 
 GROUP_COUNT = 8
 BASE_NODE_COUNT = 40  # Users, and also items, per group.
@@ -218,10 +219,14 @@ def compute_checksum(events):
 
 
 def _hash_texts(column):
-    texts = column.cast("string").cast("binary").to_numpy().astype("S")
-    sizes, word_count = np.char.str_len(texts), -(-texts.itemsize // 8)
+    texts = column.cast("string").combine_chunks()
+    sizes = pc.binary_length(texts).to_numpy()
+    word_count = -(-int(sizes.max(initial=1)) // 8)
+    padded_texts = pc.ascii_rpad(texts, 8 * word_count, "\0").buffers()[2] or b""
     states = (sizes + 1).astype(np.uint64) * _GOLDEN_RATIO
-    for index, words in enumerate(texts.astype(f"S{8 * word_count}").view("<u8").reshape(-1, word_count).T):
+    for index, words in enumerate(
+        np.frombuffer(padded_texts, "<u8", word_count * len(texts)).reshape(-1, word_count).T
+    ):
         states = np.where(sizes > 8 * index, _mix_words(states, [words]), states)
     return states
 
