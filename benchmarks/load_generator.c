@@ -36,7 +36,7 @@ enum { MAX_ATTEMPTS = 4, MAX_REQUEST_SIZE = 1024, SLOW_MILLISECONDS = 50 };
 enum { CORRECT, DEGRADED, STALE, REFUSED, INVALID, VERSION_DECREASED, TIMED_OUT, OUTCOME_COUNT };
 static const char *OUTCOME_NAMES[] = {"correct", "degraded", "stale", "refused", "invalid", "version_decreased", "timed_out"};
 static const double TIMEOUT = 2.0, PROBE_INTERVAL = 0.25, ROUTE_INTERVAL = 5.0, AVOID_SECONDS = 0.02;
-static const double CHECK_INTERVAL = 1.0;  // Of a load balancer's readiness checks.
+static const double CHECK_INTERVAL = 0.5;  // Of the readiness checks in deploy/haproxy.cfg.
 static const double DEGRADED_AVOID_SECONDS = 0.5;
 // As in coengage.core.retry_budget.
 static const double RETRIES_PER_READ = 0.1, RETRY_DECAY_SECONDS = 20, RESERVED_RETRY_COUNT = 100;

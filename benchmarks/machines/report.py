@@ -78,7 +78,8 @@ def print_usage(directory, times):
             usages = {name: measure_machine(samples, start_time, end_time) for name, samples in machines.items()}
             if not (totals := sum(usages.values(), Counter())):
                 continue
-            rates = {name: value / (end_time - start_time) / len(machines) for name, value in totals.items()}
+            machine_count = sum(usage["total"] > 0 for usage in usages.values())
+            rates = {name: value / (end_time - start_time) / machine_count for name, value in totals.items()}
             cores = {name: round(float(value), 2) for name, value in rates.items() if " " in name and value >= 0.03}
             samples = [row for rows in machines.values() for row in rows if start_time <= row["time"] <= end_time]
             stolen = sorted(((round(row["stolen"] / (end_time - start_time), 1), name) for name, row in usages.items()))
