@@ -15,12 +15,21 @@ RUNS_PATH = Path(__file__).with_name("capacity_runs.toml")
 MAX_FITTED_NODES = 10_000_000
 
 
+def create_scenario(known_values, *arguments):
+    """A run of an earlier release has `known_values` of properties, whose estimates describe the current one."""
+    return type("RecordedScenario", (Scenario,), known_values)(*arguments)
+
+
 def load_runs(coefficients):
     """Yield each run's name, scenario and measured values."""
     for name, run in tomllib.loads(RUNS_PATH.read_text()).items():
         layout = Layout(**{"event_budget": math.inf} | run.get("layout", {}))
         parts = Workload(**run["workload"]), Machine(**run.get("machine", {})), layout
-        yield name, Scenario(*parts, run.get("live_seconds", 0), coefficients), run["measured"]
+        yield (
+            name,
+            create_scenario(run.get("known", {}), *parts, run.get("live_seconds", 0), coefficients),
+            run["measured"],
+        )
 
 
 def is_fitted(scenario):

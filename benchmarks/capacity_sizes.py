@@ -10,7 +10,9 @@ import tomli_w
 from benchmarks.build_stages import END_TIME_MS, FileEventSource, ProfilingExecutor
 from benchmarks.engine import convert_to_logged, serve_requests
 from benchmarks.pool_workload import generate_events
+from coengage.build.executors.lineage import has_single_copy
 from coengage.build.executors.local_executor import LocalStore
+from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.pipeline import build_graph
 from coengage.config import parse_config
 from coengage.evaluation.synthetic import Population
@@ -38,11 +40,13 @@ def measure_file_sizes(manifest, written_files):
     names = "user-lists", "user-ids", "item-lists", "item-ids"
     sizes = {f"{name[:-1].replace('-', '_')}_bytes": sum_sizes(manifest.serving_files, name) for name in names}
     aggregate_bytes = sum_sizes(written_files, "aggregates")
+    single_bytes = sum_sizes(filter(has_single_copy, written_files))
     return sizes | {
         "common_bytes": sum_sizes(manifest.serving_files) - sum(sizes.values()),
         "export_bytes": sum_sizes(manifest.export_files),
         "aggregate_bytes": aggregate_bytes,
-        "written_bytes": sum_sizes(written_files) - aggregate_bytes,
+        "operand_bytes": sum(sum_sizes(written_files, name) for name in ("/segments/", "/windows/", "-transitions/")),
+        "written_bytes": COPY_COUNT * (sum_sizes(written_files) - aggregate_bytes) - single_bytes,
     }
 
 

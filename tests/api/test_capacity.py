@@ -61,12 +61,12 @@ def test_impossible_plan_is_refused(options, message):
         run_plan(options)
 
 
-def test_only_a_worker_that_fetches_the_operand_needs_more_memory():
-    local, broadcast, fetching = (
+def test_only_a_worker_that_fetches_operands_needs_memory_for_their_rows():
+    local, few, many = (
         run_plan(f"--cores 4 --memory-gib 16 --workers {count} --history 1d --shards 8")["worker_memory_bytes"]
         for count in (2, 16, 64)
     )
-    assert local == broadcast < fetching
+    assert local < many < few
 
 
 def test_disks_hold_the_measured_peak_of_a_small_graph():

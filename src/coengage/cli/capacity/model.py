@@ -37,7 +37,12 @@ _DEFAULTS = Config()
 _SECONDS_PER_PARTITION = 0.075  # Measured: see journal/decisions/build/build-shuffles.md.
 _SECONDS_PER_FILE_GROUP = 0.6e-3  # An assumption. A partition's tasks read about 12 times from each pair of holders.
 _BROADCAST_SECONDS_PER_EVENT = 0.5e-6  # An assumption: every server applies the activities of all shards.
-_OPERAND_READS_PER_ROW = 35
+_OPERAND_READS_PER_ROW = 30  # In the three products of a build of 150M nodes.
+_LARGEST_OPERAND_SHARE = 0.4  # Of all operands' bytes. One stage's operands are in a worker's row cache at a time.
+_SHUFFLED_SHARE = (
+    0.65  # Of the written bytes: a second copy crosses the network once, and so does a shuffle's only one.
+)
+_HALF_DISTINCT_RATIO = 10  # An assumption: at this many items per event of a partition, half of its items are distinct.
 # An assumption: the fitted runs reach 2,000. Beyond it, batches take longer than their interval.
 _MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
 _POOL_ENTRY_BYTES, _MAX_POOL_ENTRIES_PER_CLUSTER = 12, 1024  # Every server has the cluster queues of all shards.
@@ -178,14 +183,33 @@ class Scenario:
 
     @property
     def remote_read_share(self) -> float:
-        """Every build file is copied to a second worker, and only those two read it locally."""
+        """Every operand file is copied to a second worker, and only those two read it locally."""
         return max(1 - COPY_COUNT / self.layout.worker_count, 0)
 
     @property
+    def build_write_bytes(self) -> float:
+        return self.estimate("written_bytes") + COPY_COUNT * self.estimate("aggregate_bytes")
+
+    @property
+    def needed_operand_share(self) -> float:
+        """The share of an operand's rows that one worker's tasks read."""
+        return -math.expm1(-_OPERAND_READS_PER_ROW / self.layout.worker_count)
+
+    @property
+    def row_cache_bytes(self) -> float:
+        limit = compute_cache_limit(self.machine.memory_bytes, self.machine.core_count, self.layout.task_memory)
+        needed_bytes = _LARGEST_OPERAND_SHARE * self.needed_operand_share * self.estimate("operand_bytes")
+        return min(limit, needed_bytes) if self.remote_read_share else 0
+
+    @property
     def build_network_bytes(self) -> float:
-        """The I-I operand is sent to every worker, until reading its rows is cheaper."""
-        copy_count = min(max(self.layout.worker_count - COPY_COUNT, 0), _OPERAND_READS_PER_ROW)
-        return self.estimate("shuffle_bytes") + copy_count * self.estimate("operand_bytes")
+        """A cached row crosses the network once for each worker that reads it, and any other once for each read."""
+        operand_bytes, needed_share = self.estimate("operand_bytes"), self.needed_operand_share
+        cached_share = self.row_cache_bytes / (_LARGEST_OPERAND_SHARE * needed_share * operand_bytes)
+        copy_count = (
+            cached_share * needed_share * self.layout.worker_count + (1 - cached_share) * _OPERAND_READS_PER_ROW
+        )
+        return _SHUFFLED_SHARE * self.build_write_bytes + self.remote_read_share * copy_count * operand_bytes
 
     @cached_property
     def list_share(self) -> float:
@@ -262,8 +286,7 @@ class Scenario:
     @property
     def worker_daily_write_bytes(self) -> float:
         """An upper bound, because a file that is deleted before its writeback never reaches the disk."""
-        build_bytes = COPY_COUNT * (self.estimate("written_bytes") + self.estimate("aggregate_bytes"))
-        return self.builds_per_day * build_bytes / self.layout.worker_count
+        return self.builds_per_day * self.build_write_bytes / self.layout.worker_count
 
     @property
     def live_event_bytes(self) -> float:
@@ -303,7 +326,7 @@ class Scenario:
     @property
     def worker_memory_bytes(self) -> float:
         """The largest worker's peak, without mapped files."""
-        return self.estimate("base_worker_bytes") + self.estimate("fetched_operand_bytes")
+        return self.estimate("base_worker_bytes") + self.estimate("fetched_operand_bytes") + self.row_cache_bytes
 
     @property
     def serving_cores(self) -> float:
@@ -337,7 +360,8 @@ def _get_merge_terms(scenario: Scenario) -> Terms:
 def _get_written_terms(scenario: Scenario) -> Terms:
     """The fewer events a partition has per item, the more often an item's ID and totals are written."""
     items_per_event = scenario.workload.item_count * scenario.partition_count / scenario.event_count
-    return _get_graph_terms(scenario) | {"repeated_items": scenario.event_count * math.log1p(items_per_event)}
+    distinct_share = items_per_event / (items_per_event + _HALF_DISTINCT_RATIO)
+    return _get_graph_terms(scenario) | {"repeated_items": scenario.event_count * distinct_share}
 
 
 def _get_live_terms(scenario: Scenario) -> Terms:
@@ -372,11 +396,6 @@ def _get_storage_terms(scenario: Scenario) -> Terms:
     }
 
 
-def _get_shuffle_terms(scenario: Scenario) -> Terms:
-    work = scenario.task_cpu_seconds
-    return {"work": work, "remote_work": work * scenario.remote_read_share}
-
-
 def _get_build_cpu_terms(scenario: Scenario) -> Terms:
     return {
         "task_cpu_seconds": scenario.task_cpu_seconds + scenario.partition_cpu_seconds,
@@ -395,13 +414,9 @@ def _get_parallel_terms(scenario: Scenario) -> Terms:
 
 
 def _get_fetched_operand_terms(scenario: Scenario) -> Terms:
-    """A broadcast I-I operand is mapped from disk. Otherwise each task holds up to two blocks of its rows."""
-    layout = scenario.layout
-    cache_limit = compute_cache_limit(scenario.machine.memory_bytes, scenario.machine.core_count, layout.task_memory)
-    fits_cache = scenario.estimate("operand_bytes") <= cache_limit
-    is_broadcast = fits_cache and COPY_COUNT < layout.worker_count < _OPERAND_READS_PER_ROW / 1.3
+    """Each task holds up to two blocks of an operand's rows."""
     reference_count = scenario.event_count / scenario.partition_count  # At most one per event.
-    held_share = 0 if is_broadcast else min(2 * layout.task_memory / BYTES_PER_REFERENCE / reference_count, 1)
+    held_share = min(2 * scenario.layout.task_memory / BYTES_PER_REFERENCE / reference_count, 1)
     return {"held_references": scenario.running_event_count * held_share * scenario.remote_read_share}
 
 
@@ -417,7 +432,7 @@ QUANTITIES: dict[str, Callable[[Scenario], Terms]] = {
     },
     "export_bytes": _get_graph_terms,
     "aggregate_bytes": lambda scenario: {"stored_events": scenario.stored_event_count},
-    "written_bytes": _get_written_terms,  # One copy of all files of a build, other than the aggregates.
+    "written_bytes": _get_written_terms,  # All copies of a build's files, other than the aggregates.
     "engine_seconds": lambda scenario: {
         "requests": 1,
         "root_of_history": math.sqrt(min(scenario.event_count / scenario.workload.user_count, HISTORY_LIMIT)),
@@ -428,8 +443,7 @@ QUANTITIES: dict[str, Callable[[Scenario], Terms]] = {
     "storage_cores": _get_storage_terms,
     "merge_cpu_seconds": _get_merge_terms,
     "graph_cpu_seconds": _get_graph_terms,
-    "shuffle_bytes": _get_shuffle_terms,
-    "operand_bytes": lambda scenario: {"events": scenario.event_count},
+    "operand_bytes": _get_graph_terms,
     "build_cpu_seconds": _get_build_cpu_terms,
     "parallel_seconds": _get_parallel_terms,
     "training_seconds": lambda scenario: {"root_of_clusters": math.sqrt(scenario.cluster_count)},
