@@ -79,5 +79,6 @@ def test_quarantine_takes_only_the_most_suspected_minority():
     for worker in "abbc":
         quarantine.observe_overtaking(Attempt(0, worker, 0), [1], now=3)
     assert quarantine.select_healthy("abcd") == ["a", "c", "d"]
+    assert quarantine.select_healthy("abcd", faulty_workers="d") == ["a", "b", "c"]
     assert quarantine.select_healthy("ab") == ["a", "b"]
     assert quarantine.select_healthy("b") == ["b"]

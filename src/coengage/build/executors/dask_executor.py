@@ -249,7 +249,7 @@ class DaskExecutor:
     def _start_attempts(self, run: _StageRun, free_threads: Mapping[str, int]) -> None:
         now, running = time.monotonic(), run.running.values()
         self._quarantine.observe_attempts(running, run.durations, now)
-        healthy = self._quarantine.select_healthy(free_threads)
+        healthy = self._quarantine.select_healthy(free_threads, self._lineage.avoided_holders)
         if excluded := self.store.exchange.healthy_peers.difference(healthy):
             logger.info("avoiding slow or unresponsive workers", stage=run.progress.name, workers=sorted(excluded))
         self._scheduler.announce_peers(healthy)

@@ -52,9 +52,10 @@ class Quarantine:
                 self._release_counts[worker] += 1
                 del self._suspicions[worker], self._timely_counts[worker]
 
-    def select_healthy(self, workers: Collection[str]) -> list[str]:
+    def select_healthy(self, workers: Collection[str], faulty_workers: Collection[str] = ()) -> list[str]:
         """Return `workers` without the most suspected few, so that a wrong suspicion costs little."""
         counts = Counter({worker: count for worker, count in self._suspicions.items() if worker in workers})
+        counts.update({worker: counts.total() + 1 for worker in faulty_workers if worker in workers})
         # One more than the share, so that a wrong suspicion does not displace a right one, but always a minority.
         limit = min(math.ceil(len(workers) / _WORKERS_PER_QUARANTINED) + 1, (len(workers) - 1) // 2)
         quarantined = dict(counts.most_common(limit))

@@ -39,9 +39,7 @@ _SECONDS_PER_FILE_GROUP = 0.6e-3  # An assumption. A partition's tasks read abou
 _BROADCAST_SECONDS_PER_EVENT = 0.5e-6  # An assumption: every server applies the activities of all shards.
 _OPERAND_READS_PER_ROW = 30  # In the three products of a build of 150M nodes.
 _LARGEST_OPERAND_SHARE = 0.4  # Of all operands' bytes. One stage's operands are in a worker's row cache at a time.
-_SHUFFLED_SHARE = (
-    0.65  # Of the written bytes: a second copy crosses the network once, and so does a shuffle's only one.
-)
+_SHUFFLED_SHARE = 0.65  # Of the written bytes. Second copies and shuffles cross the network once.
 _HALF_DISTINCT_RATIO = 10  # An assumption: at this many items per event of a partition, half of its items are distinct.
 # An assumption: the fitted runs reach 2,000. Beyond it, batches take longer than their interval.
 _MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
