@@ -37,6 +37,7 @@ def measure_file_sizes(manifest, written_files):
     def sum_sizes(files, name=""):
         return sum(file.size for file in files if name in file.name)
 
+    written_files = [file for file in written_files if "/split/" not in file.name]  # They have only the new events.
     names = "user-lists", "user-ids", "item-lists", "item-ids"
     sizes = {f"{name[:-1].replace('-', '_')}_bytes": sum_sizes(manifest.serving_files, name) for name in names}
     aggregate_bytes = sum_sizes(written_files, "aggregates")
@@ -45,7 +46,7 @@ def measure_file_sizes(manifest, written_files):
         "common_bytes": sum_sizes(manifest.serving_files) - sum(sizes.values()),
         "export_bytes": sum_sizes(manifest.export_files),
         "aggregate_bytes": aggregate_bytes,
-        "operand_bytes": sum(sum_sizes(written_files, name) for name in ("/segments/", "/windows/", "-transitions/")),
+        "operand_bytes": sum(sum_sizes(written_files, name) for name in ("/segments/", "/windows/")),
         "written_bytes": COPY_COUNT * (sum_sizes(written_files) - aggregate_bytes) - single_bytes,
     }
 

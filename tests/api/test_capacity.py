@@ -62,11 +62,11 @@ def test_impossible_plan_is_refused(options, message):
 
 
 def test_only_a_worker_that_fetches_operands_needs_memory_for_their_rows():
-    local, few, many = (
+    local, *fetching = (
         run_plan(f"--cores 4 --memory-gib 16 --workers {count} --history 1d --shards 8")["worker_memory_bytes"]
         for count in (2, 16, 64)
     )
-    assert local < many < few
+    assert local < min(fetching) and max(fetching) < 16 << 30
 
 
 def test_disks_hold_the_measured_peak_of_a_small_graph():

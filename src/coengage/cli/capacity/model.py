@@ -37,8 +37,9 @@ _DEFAULTS = Config()
 _SECONDS_PER_PARTITION = 0.075  # Measured: see journal/decisions/build/build-shuffles.md.
 _SECONDS_PER_FILE_GROUP = 0.6e-3  # An assumption. A partition's tasks read about 12 times from each pair of holders.
 _BROADCAST_SECONDS_PER_EVENT = 0.5e-6  # An assumption: every server applies the activities of all shards.
-_OPERAND_READS_PER_ROW = 30  # In the three products of a build of 150M nodes.
-_LARGEST_OPERAND_SHARE = 0.4  # Of all operands' bytes. One stage's operands are in a worker's row cache at a time.
+# Measured at 150M nodes: the reads of the two joins' operands, and PageRank's, which the row cache barely lowers.
+_OPERAND_READS_PER_ROW, _PAGERANK_BYTES_PER_NODE = 32, 1100
+_LARGEST_OPERAND_SHARE = 0.5  # A worker's row cache holds one of the two operands at a time.
 _SHUFFLED_SHARE = 0.65  # Of the written bytes. Second copies and shuffles cross the network once.
 _HALF_DISTINCT_RATIO = 10  # An assumption: at this many items per event of a partition, half of its items are distinct.
 # An assumption: the fitted runs reach 2,000. Beyond it, batches take longer than their interval.
@@ -207,7 +208,13 @@ class Scenario:
         copy_count = (
             cached_share * needed_share * self.layout.worker_count + (1 - cached_share) * _OPERAND_READS_PER_ROW
         )
-        return _SHUFFLED_SHARE * self.build_write_bytes + self.remote_read_share * copy_count * operand_bytes
+        pagerank_bytes = _PAGERANK_BYTES_PER_NODE * (self.workload.user_count + self.workload.item_count)
+        row_bytes = self.remote_read_share * (copy_count * operand_bytes + pagerank_bytes)
+        return _SHUFFLED_SHARE * self.build_write_bytes + row_bytes
+
+    @property
+    def build_cpu_seconds(self) -> float:
+        return self.task_cpu_seconds + self.partition_cpu_seconds + self.estimate("transfer_cpu_seconds")
 
     @cached_property
     def list_share(self) -> float:
@@ -394,19 +401,12 @@ def _get_storage_terms(scenario: Scenario) -> Terms:
     }
 
 
-def _get_build_cpu_terms(scenario: Scenario) -> Terms:
-    return {
-        "task_cpu_seconds": scenario.task_cpu_seconds + scenario.partition_cpu_seconds,
-        "network_bytes": scenario.build_network_bytes,
-    }
-
-
 def _get_parallel_terms(scenario: Scenario) -> Terms:
     """A task computes and waits for transfers in turn. Every stage ends with a partly idle wave of tasks."""
     worker_count, partition_count = scenario.layout.worker_count, scenario.partition_count
     thread_count = min(worker_count * scenario.machine.core_count, partition_count)
     worker_bytes = 2 * scenario.build_network_bytes / min(worker_count, partition_count)
-    busy_seconds = scenario.estimate("build_cpu_seconds") / thread_count
+    busy_seconds = scenario.build_cpu_seconds / thread_count
     busy_seconds += worker_bytes / scenario.machine.network_bytes_per_second
     return {"busy_seconds": busy_seconds, "wave_seconds": busy_seconds * thread_count / partition_count}
 
@@ -441,8 +441,8 @@ QUANTITIES: dict[str, Callable[[Scenario], Terms]] = {
     "storage_cores": _get_storage_terms,
     "merge_cpu_seconds": _get_merge_terms,
     "graph_cpu_seconds": _get_graph_terms,
-    "operand_bytes": _get_graph_terms,
-    "build_cpu_seconds": _get_build_cpu_terms,
+    "operand_bytes": lambda scenario: {"events": scenario.event_count},
+    "transfer_cpu_seconds": lambda scenario: {"network_bytes": scenario.build_network_bytes},
     "parallel_seconds": _get_parallel_terms,
     "training_seconds": lambda scenario: {"root_of_clusters": math.sqrt(scenario.cluster_count)},
     "base_worker_bytes": lambda scenario: {"processes": 1, "running_events": scenario.running_event_count},

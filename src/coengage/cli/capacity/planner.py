@@ -23,7 +23,8 @@ _LARGER_CLUSTERS = (1, 2), (1.5, 1), (2, 1)  # Factors of a server's memory, and
 _MAX_REQUESTS_PER_PROCESS = 6000  # Per second. With 16 shards, this takes about half a core.
 _REQUEST_NETWORK_BYTES = 19_000  # The response, and a forwarded request's messages in both directions.
 _LOG_SPACE_FACTOR = 1.25  # For merging.
-_WORKER_SPACE_FACTOR = 1.3  # For intermediate files, and the free space below which export files are deleted.
+_PEAK_WRITTEN_SHARE = 0.7  # Of a build's files, exist at once.
+_WORKER_SPACE_FACTOR = 1.15  # For unequal workers, and the free space below which export files are deleted.
 _MIN_DISK_NODE_COUNT = 2e6  # Disks are sized for at least this many, because small graphs have longer lists.
 _FIXED_STORAGE_BYTES = 5e9  # Unmerged segments, the reserved space and etcd.
 _WRITTEN_LOG_BYTES_PER_EVENT = 32 + 2 * LOG_BYTES_PER_EVENT  # The commit, and about two merges.
@@ -120,8 +121,9 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
     graph = replace(scenario, workload=replace(workload, item_count=item_count))
     serving_bytes = sum(graph.estimate(f"{name}_bytes") for name in _SERVING_FILES)
     aggregate_bytes = COPY_COUNT * graph.estimate("aggregate_bytes")
-    # Two kept versions and a running build. Workers hold two copies of each file, but one of a version's export files.
-    worker_bytes = _WORKER_SPACE_FACTOR * (6 * serving_bytes + 4 * graph.estimate("export_bytes") + 2 * aggregate_bytes)
+    # Two kept versions, with one copy of their export files, and a running build.
+    kept_bytes = 2 * (COPY_COUNT * serving_bytes + graph.estimate("export_bytes")) + aggregate_bytes
+    worker_bytes = _WORKER_SPACE_FACTOR * (kept_bytes + _PEAK_WRITTEN_SHARE * graph.build_write_bytes)
     if not layout.event_budget:  # Smaller disks would lower the default budget.
         worker_bytes = max(worker_bytes, DISK_BYTES_PER_EVENT * scenario.event_count)
     worker_count = layout.worker_count
@@ -150,7 +152,7 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         round(scenario.worker_memory_bytes),
         round(scenario.serving_cores, 2),
         round(scenario.build_seconds),
-        round(scenario.estimate("build_cpu_seconds")),
+        round(scenario.build_cpu_seconds),
         list(_list_larger_clusters(scenario)),
     )
 
