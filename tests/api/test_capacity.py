@@ -72,7 +72,7 @@ def test_only_a_worker_that_fetches_operands_needs_memory_for_their_rows():
 def test_disks_hold_the_measured_peak_of_a_small_graph():
     """The peaks are those of `journal.experiments.disk_use`."""
     plan = plan_capacity(Workload(310e3, 690e3, 16e6), MACHINE, 2, 1200, worker_count=4, shard_count=2, server_count=4)
-    for role, peak_bytes in ("worker", 9364e6), ("server", 2434e6):
+    for role, peak_bytes in ("worker", 6287e6), ("server", 2434e6):
         assert peak_bytes < 4 * plan.roles[role].disk_bytes < 2 * peak_bytes
 
 

@@ -28,7 +28,7 @@ class BuildConfig(Section):
     """Edges that the encoder trains on. If unset, one per 40 nodes and at least 300,000, within `task_memory`."""
     task_memory: ByteSize = Field(default=ByteSize(2 << 30), ge=1 << 20)
     """Memory that one build task may use, such as "2GiB". A worker runs one task per thread."""
-    # Set 0 if nobody exports: workers then need a third less disk space. See journal/measurements/log/disk-use.md.
+    # Set 0 if nobody exports: workers then need a sixth less disk space. See journal/decisions/build/single-copies.md.
     exportable_versions: int = Field(default=2, ge=0, le=2)
     """Versions whose export files workers keep. With 1, a publication or rollback breaks exports; 0 disables them."""
     freshness_deadline: Duration = 4 * 3600.0
