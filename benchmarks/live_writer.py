@@ -94,9 +94,10 @@ def main(item_count, user_count, period_count, event_count, chunk_length, thread
                 writer.set_clock(now_ms := manifest.cut_time_ms + 3_600_000 * start // event_count)
                 events = add_log_columns(generate_events(generator, manifest, chunk_length, now_ms), start + 1, now_ms)
                 with count_time(times, "prepare"):
-                    write_events = writer.prepare_events(events, now_ms, 0, thread_count)
-                with count_time(times, "write"):
-                    write_events()
+                    write = writer.prepare_events(events, now_ms, 0, thread_count)
+                for step_name, step in write._asdict().items():
+                    with count_time(times, step_name):
+                        step()
                 with count_time(times, "merge"):
                     writer.tables.merge_counters()
             report = {name: round(value / (len(starts) * chunk_length)) for name, value in times.items()}

@@ -108,12 +108,11 @@ def test_reader_beside_a_wrapping_writer_never_gets_the_events_of_another_user(t
     rows = draw_events(generator, 4000, read_users, ITEM_IDS[:100]) + draw_events(
         generator, 36_000, other_users, ITEM_IDS[100:]
     )
-    columns = writer._resolve_events(create_events(generator.permutation(rows)), NOW_MS, 0, 1)
-    writer.prepare_events(create_events(rows), NOW_MS)()  # Reserves the activities.
+    write = writer.prepare_events(create_events(generator.permutation(rows)), NOW_MS, 0, 2)
 
     def write_repeatedly():
         while not is_done.is_set():
-            writer._apply_user_events(columns, 0, len(rows), 2)
+            write.write_users()
 
     (thread := threading.Thread(target=write_repeatedly)).start()
     try:

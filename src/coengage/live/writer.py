@@ -3,6 +3,7 @@
 import functools
 import itertools
 from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
@@ -49,6 +50,18 @@ def set_items_hidden(live: LiveState, nodes: Array[Node], item_ids: Bytes, is_hi
     refill_leaders(live.counters, items)
 
 
+class EventWrite(NamedTuple):
+    """The steps that apply a chunk. Chunks must pass each step in order."""
+
+    add_items: Callable[[], None]
+    write_users: Callable[[], None]  # It may overlap all other writes except deletions.
+    write_tables: Callable[[], None]
+
+    def __call__(self) -> None:
+        for step in self:
+            step()
+
+
 class LiveWriter:
     """The only writer of a live state. Its writes must not overlap, but any number of `prepare` calls may."""
 
@@ -66,7 +79,7 @@ class LiveWriter:
 
     def prepare_events(
         self, events: pa.Table, now_ms: int, not_before_ms: int = 0, max_thread_count: int = 1
-    ) -> Callable[[], None]:
+    ) -> EventWrite:
         """Return the write of `events`: live events of this shard's users in LOGGED_EVENT_SCHEMA, ordered by offset.
 
         Acknowledgement times are clamped to [`not_before_ms`, `now_ms`]. The result is the same for any thread count.
@@ -74,15 +87,24 @@ class LiveWriter:
         offsets, thread_count = events["offset"].to_numpy(), count_threads(len(events), max_thread_count)
         columns = self._resolve_events(events, now_ms, not_before_ms, thread_count)
 
-        def write_events() -> None:
+        outputs: list[Array[Any]] = []
+
+        def add_items() -> None:
+            if (dropped_row := intern_event_items(columns, self._live.items, create_id_block(), 0, len(offsets))) >= 0:
+                self.fill_monitor.record_dropped_event(int(offsets[dropped_row]))
+
+        def write_users() -> None:
             self.fill_monitor.record_events(int(offsets[-1]), ends := read_ring_ends(self._live.users))
             self._ring_pages.allocate_pages(ends)
             reserve_activities(self._users, len(offsets))
-            if (dropped_row := self._apply_user_events(columns, 0, len(offsets), thread_count)) >= 0:
-                self.fill_monitor.record_dropped_event(int(offsets[dropped_row]))
-            self._apply_activities(self._users.activities, self._users.keys, thread_count)
+            self._apply_user_events(columns, 0, len(offsets), thread_count)
+            outputs[:] = self._users.activities, self._users.keys
 
-        return write_events
+        def write_tables() -> None:
+            activities, keys = outputs
+            self._apply_activities(activities, keys, thread_count)
+
+        return EventWrite(add_items, write_users, write_tables)
 
     def prepare_replay(self, events: pa.Table) -> Callable[[int], None]:
         """Return a function that applies `events` and their activities up to a row. The version has one shard."""
@@ -94,6 +116,7 @@ class LiveWriter:
             nonlocal applied_count
             while applied_count < end_row:
                 rows = slice(applied_count, applied_count := min(applied_count + _MAX_REPLAY_STEP, end_row))
+                intern_event_items(columns, self._live.items, self._users.block, rows.start, rows.stop)
                 self._apply_user_events(columns, rows.start, rows.stop, 1)
                 step_keys, step = Array[int](UInt32, keys[rows].data), Array[Activity](Activity, activities[rows].data)
                 self._apply_activities(step, step_keys, 1)
@@ -128,14 +151,13 @@ class LiveWriter:
         for calls in [writes] if thread_count > 1 else [[write] for write in writes]:
             run_in_parallel(calls)
 
-    def _apply_user_events(self, columns: EventColumns, start: int, end: int, thread_count: int) -> int:
-        """Write the activities to those of `self._users`. Return the last row whose item got no key, or -1."""
+    def _apply_user_events(self, columns: EventColumns, start: int, end: int, thread_count: int) -> None:
+        """Write the activities to those of `self._users`."""
         columns.first_number, self._row_count = self._row_count - start, self._row_count + end - start
-        dropped_row, calls = intern_event_items(columns, self._live.items, self._users.block, start, end), []
+        calls = []
         for thread, writer in enumerate(self._user_writers[:thread_count]):
             if writer is not self._users:
                 writer.activities, writer.keys = self._users.activities, self._users.keys
             partition_mask = sum(1 << partition for partition in range(thread, PARTITION_COUNT, thread_count))
             calls.append(functools.partial(apply_user_events, writer, columns, start, end, partition_mask))
         run_in_parallel(calls)
-        return dropped_row

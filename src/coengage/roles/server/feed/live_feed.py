@@ -1,9 +1,12 @@
 """Applies the log to the live state of one version."""
 
 import asyncio
+import functools
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
+
+import pyarrow as pa
 
 from coengage.core.clock import read_clock
 from coengage.core.resources import read_core_count
@@ -17,7 +20,8 @@ from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 Result = TypeVar("Result")
 
-_MAX_PENDING_CHUNKS = 3  # A replay decodes, prepares and writes different chunks at once.
+_MAX_PENDING_CHUNKS = 4  # They are in different steps of an EventWrite.
+_MAX_STEP_EVENTS = 1 << 16  # So that the steps of one large log read overlap too.
 _MAX_INLINE_EVENTS = 1000  # Under 1 ms of work. For less, the switch to a thread is a large part of the cost.
 
 
@@ -35,7 +39,8 @@ class LiveFeed:
         # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
         self._previous_read_ms = 0
         self._pending: deque[asyncio.Task[None]] = deque()
-        self._prepare_lock, self._write_lock = asyncio.Lock(), asyncio.Lock()  # They are fair, which keeps the order.
+        # They are fair, which keeps the order.
+        self._prepare_lock, self._user_lock, self._write_lock = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
         self._is_active = asyncio.Event()
         self._is_obsolete = False
         self.exchange = TableExchange(loaded, resources, self._writer.tables, self._write)
@@ -81,10 +86,12 @@ class LiveFeed:
         if chunk.deletions.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(lambda: self._writer.apply_deletions(chunk.deletions))
-        if chunk.events.num_rows > _MAX_INLINE_EVENTS or (chunk.events.num_rows and self._pending):
-            await self._apply_in_background(lambda: self._apply_events(chunk, is_inline=False))
-        elif chunk.events.num_rows:
-            await self._apply_events(chunk, is_inline=True)
+        for start in range(0, chunk.events.num_rows, _MAX_STEP_EVENTS):
+            events = chunk.events.slice(start, _MAX_STEP_EVENTS)
+            if events.num_rows > _MAX_INLINE_EVENTS or self._pending:
+                await self._apply_in_background(functools.partial(self._apply_events, events, is_inline=False))
+            else:
+                await self._apply_events(events, is_inline=True)
         if chunk.read_at is not None:
             await self._wait_for_pending_chunks(0)
             self._is_obsolete = chunk.is_obsolete
@@ -134,11 +141,14 @@ class LiveFeed:
             write = await _call(lambda: self._writer.prepare_attributes(chunk.attributes), False)
         await self._write(write)
 
-    async def _apply_events(self, chunk: LogChunk, is_inline: bool) -> None:
+    async def _apply_events(self, events: pa.Table, is_inline: bool) -> None:
         async with self._prepare_lock:
-            arguments = chunk.events, self._clock.get_time_ms(), self._previous_read_ms, self._choose_thread_count()
-            write_events = await _call(lambda: self._writer.prepare_events(*arguments), is_inline)
-        await self._write(write_events, is_inline)
+            arguments = events, self._clock.get_time_ms(), self._previous_read_ms, self._choose_thread_count()
+            write = await _call(lambda: self._writer.prepare_events(*arguments), is_inline)
+            await self._write(write.add_items, is_inline)
+        async with self._user_lock:
+            await _call(write.write_users, is_inline)
+        await self._write(write.write_tables, is_inline)
 
 
 async def _call(function: Callable[[], Result], is_inline: bool) -> Result:
