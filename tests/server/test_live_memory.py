@@ -53,6 +53,15 @@ async def test_ring_requests_a_build_before_it_wraps(cluster):
     assert "oldest events since the cut were overwritten" in ";".join(server.feed.list_degradations())
 
 
+async def test_ring_requests_a_build_although_users_fill_its_parts_in_turn(cluster):
+    cluster.live_limits = LiveLimits(max_ring_bytes=MIB)
+    server, offset = await cluster.start_server(1), 0
+    while not await requests_build(server):
+        users = SECOND_SHARD_USERS[(offset := offset + 1) :][:1]
+        await server.apply_log([create_chunk(GRAPH.items[:29], offset, users)], offset)
+        assert not server.recommend(SECOND_SHARD_USERS[1])["pool_degraded"]
+
+
 async def test_new_items_request_a_build_before_their_events_are_dropped(cluster):
     cluster.live_limits = LiveLimits(16 * MIB)
     server, states = await cluster.start_server(1), []

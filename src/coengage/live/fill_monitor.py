@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 from coengage.core.manifest import Manifest
 from coengage.core.memory_division import BUILD_FILL
 from coengage.live.state import LiveState
-from coengage.live.users import read_ring_ends
+from coengage.live.users import PARTITION_COUNT, read_ring_ends
 
 _MARKS_PER_LAP = 64
+_MAX_MARK_COUNT = PARTITION_COUNT * _MARKS_PER_LAP + 1  # They span at least a lap of one ring.
 _MIN_FREED_SHARE = 1 / 16  # Of the item IDs' arena. A build for less would be repeated.
 
 
@@ -22,7 +23,7 @@ class FillMonitor:
         self._live, self._log_offset, self._item_arena = live, manifest.log_offset, live.items.new_keys.arena
         self._ring_size = int(live.users.rings.values["size"][0])
         # The rings' ends before a run of events, and the highest offset up to the end of that run.
-        self._marks: deque[tuple[NDArray[np.int64], int]] = deque([(read_ring_ends(live.users), 0)], 2 * _MARKS_PER_LAP)
+        self._marks: deque[tuple[NDArray[np.int64], int]] = deque([(read_ring_ends(live.users), 0)], _MAX_MARK_COUNT)
         self._kept_bytes = self._item_arena.usage.size  # Of item IDs that the next version needs there too.
         # If this version could not hold the attribute records or the registered IDs, the next probably can't.
         lacks_records = manifest.memory is not None and manifest.attribute_offset < manifest.log_offset
