@@ -29,6 +29,7 @@ from coengage.events.decoding import ARROW_MEDIA_TYPE, encode_events
 from coengage.events.timestamps import get_time_ms
 from tests.support.waiting import wait_until
 
+USER_SHARE = 0.8  # Of the nodes. Even so, minutes at these rates give a user days' worth of events.
 EVENTS_PER_BATCH = 2000
 SAMPLE_LENGTH = 4_000_000  # Per sender. A batch pairs the users of one random range with the items of another.
 BURST_REQUESTS_PER_SENDER = 48
@@ -41,16 +42,21 @@ async def send_events(endpoints, population, rate, start_time, seconds, seed):
     urls, latencies = itertools.cycle(f"{endpoint}/v1/events" for endpoint in endpoints), []
 
     async def send_batch(send_time):
-        users, items = (sample.slice(row, EVENTS_PER_BATCH) for row in generator.integers(SAMPLE_LENGTH - 2000, size=2))
+        rows = generator.integers(SAMPLE_LENGTH - EVENTS_PER_BATCH, size=2)
+        users, items = (sample.slice(row, EVENTS_PER_BATCH) for row in rows)
         times = pa.array(get_time_ms() - generator.integers(2000, size=EVENTS_PER_BATCH))
         columns = {"user_id": users["user_id"], "item_id": items["item_id"], "event_type": items["event_type"]}
-        async with session.post(next(urls), data=encode_events(pa.table(columns | {"timestamp": times}))) as response:
-            await response.read()
-        latencies.append(time.monotonic() - send_time if response.ok else np.inf)
+        body, latency = encode_events(pa.table(columns | {"timestamp": times})), np.inf
+        with contextlib.suppress(aiohttp.ClientError):
+            async with session.post(next(urls), data=body, raise_for_status=True) as response:
+                await response.read()
+            latency = time.monotonic() - send_time
+        latencies.append(latency)
 
     async def send_repeatedly():
         while time.monotonic() < start_time + seconds:
             await send_batch(time.monotonic())
+            await asyncio.sleep(0.05 if latencies[-1] == np.inf else 0)
 
     options = {"connector": aiohttp.TCPConnector(limit=2000), "headers": {"Content-Type": ARROW_MEDIA_TYPE}}
     async with aiohttp.ClientSession(**options) as session, asyncio.TaskGroup() as tasks:
@@ -74,8 +80,9 @@ def is_ready(endpoint):
 
 
 def read_problems(endpoint):
-    with urllib.request.urlopen(f"{endpoint}/v1/status") as response:
+    with contextlib.suppress(OSError), urllib.request.urlopen(f"{endpoint}/v1/status") as response:
         return [problem[:150] for problem in json.load(response)["problems"][:2]]
+    return ["no status"]
 
 
 def measure_phase(cluster, population, rate, seconds, request_rate, sender_count):
@@ -135,7 +142,8 @@ def measure_restart(cluster, core_count):
 @click.option("--set", "settings", multiple=True, help="A line of TOML, such as ranking.tune=false. Repeatable.")
 @click.option("--directory", type=Path, help="Keeps the build for later runs with the same graph and layout.")
 def main(nodes, rates, seconds, burst_seconds, replay_cores, request_rate, senders, settings, **options):
-    population, config, event_count = Population(nodes), tomllib.loads("\n".join(settings)), 0
+    population, event_count = Population(nodes, user_share=USER_SHARE), 0
+    config = tomllib.loads("\n".join(settings))
     with start_loaded_cluster(population, config, **options) as (cluster, _):
         empty_seconds = measure_restart(cluster, replay_cores) if replay_cores else 0
         for rate, duration in [(rate, seconds) for rate in rates] + [(0, burst_seconds)] * bool(burst_seconds):

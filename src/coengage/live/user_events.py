@@ -6,7 +6,7 @@ A block is an EventBlock, `capacity` item keys, and as many LiveEvent records, i
 from coengage.jit.arrays import as_uint32, define_cast, define_view, order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import CACHE_LINE_SIZE
-from coengage.jit.types import Array, Struct, UInt8, UInt16, UInt32, get_size
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32, get_size
 from coengage.jit.vectors import LANE_COUNT, find_first_lane, load_vector
 from coengage.live.ring import (
     LOST_POSITION,
@@ -17,7 +17,6 @@ from coengage.live.ring import (
     allocate_position,
     get_ring_bytes,
     is_retained,
-    prefetch_allocation,
 )
 from coengage.live.users import LiveUser
 
@@ -79,9 +78,8 @@ def read_block(ring: Ring, position: int) -> tuple[Array[UInt32], Array[LiveEven
 
 
 @compile_inline
-def prefetch_block(ring: Ring, position: int, is_newest: bool) -> int:
-    """Prefetch the keys of a block whose header is cached, and then the previous block. Return that one's position."""
-    data = get_ring_bytes(ring, position)
+def prefetch_block(data: Bytes, is_newest: bool) -> int:
+    """Prefetch the keys of a block whose header is cached, and return the previous block's position."""
     block = _view_block(data, 0)
     for offset in range(
         2 * CACHE_LINE_SIZE, _HEADER_SIZE + _KEY_SIZE * block.length + CACHE_LINE_SIZE, CACHE_LINE_SIZE
@@ -91,8 +89,6 @@ def prefetch_block(ring: Ring, position: int, is_newest: bool) -> int:
         end = _HEADER_SIZE + _KEY_SIZE * block.capacity + (_EVENT_SIZE - _KEY_SIZE) * block.length
         prefetch_element(data, end - CACHE_LINE_SIZE // 2)
         prefetch_element(data, end + _EVENT_SIZE)
-    if block.previous_position > NO_POSITION:
-        prefetch_allocation(ring, block.previous_position)
     return block.previous_position
 
 

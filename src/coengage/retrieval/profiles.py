@@ -8,7 +8,7 @@ from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt32
 from coengage.live.items import is_bit_set
-from coengage.live.ring import NO_POSITION, Ring, is_retained, prefetch_allocation
+from coengage.live.ring import NO_POSITION, Ring, get_ring_bytes, is_retained
 from coengage.live.state import LiveState
 from coengage.live.user_events import prefetch_block, read_oldest_position
 from coengage.live.users import get_ring, prefetch_node, prefetch_user, read_user
@@ -27,18 +27,24 @@ class Profile(Struct):
     # Of the user's newest and first EventBlock, or NO_POSITION.
     block_position: int
     oldest_position: int
-    prefetched_position: int
     cluster_number: int  # As in LiveUser.
+    # Scratch: the block that is prefetched next.
+    next_position: int
+    next_block: Bytes
 
 
 @compile_inline
 def _prefetch_blocks(profiles: Array[Profile]) -> None:
     """Follow all users' lists of blocks in step, so that their cache misses overlap."""
     for depth in range(_PREFETCHED_BLOCK_COUNT):
+        for row in range(len(profiles)):  # TLB misses overlap only in a loop that does little else.
+            prefetch_element(profiles[row].next_block, 0)
+            prefetch_element(profiles[row].next_block, CACHE_LINE_SIZE)
         for row in range(len(profiles)):
             profile = profiles[row]
-            if profile.prefetched_position > NO_POSITION:
-                profile.prefetched_position = prefetch_block(profile.ring, profile.prefetched_position, depth == 0)
+            if profile.next_position > NO_POSITION:
+                profile.next_position = prefetch_block(profile.next_block, depth == 0)
+                profile.next_block = get_ring_bytes(profile.ring, profile.next_position)
 
 
 @compile_helper
@@ -60,21 +66,24 @@ def find_profiles(
         profile.id_hash, profile.codes, profile.history = user.id_hash, user.codes, graph.empty_row
         if user.index != NO_INDEX:
             profile.history = get_row(find_part(graph.histories, user.index), user.index)
-            for offset in range(0, _HEAD_SIZE, CACHE_LINE_SIZE):
-                prefetch_element(profile.history, offset)
+    for row in range(len(lookups)):
+        prefetch_element(profiles[row].codes, 0)
+        for offset in range(0, _HEAD_SIZE, CACHE_LINE_SIZE):
+            prefetch_element(profiles[row].history, offset)
     for row in range(len(lookups)):
         profile, header = profiles[row], view_history_header(profiles[row].history, 0)
         profile.ring = get_ring(live.users, profile.id_hash)
         profile.block_position, profile.cluster_number = read_user(live.users, lookups[row])
-        prefetch_allocation(profile.ring, profile.block_position)
+        profile.next_position, profile.next_block = (
+            profile.block_position,
+            get_ring_bytes(profile.ring, profile.block_position),
+        )
         row_size = HISTORY_HEADER_SIZE + WORD_SIZE * (header.detail_count + header.item_count)
         for offset in range(_HEAD_SIZE, min(row_size + CACHE_LINE_SIZE, _MAX_PREFETCHED_SIZE), CACHE_LINE_SIZE):
             prefetch_element(profile.history, min(offset, row_size))
-    for row in range(len(lookups)):
-        profile = profiles[row]
-        profile.oldest_position = read_oldest_position(profile.ring, profile.block_position)
-        profile.prefetched_position = profile.block_position
     _prefetch_blocks(profiles[: len(lookups)])
+    for row in range(len(lookups)):
+        profiles[row].oldest_position = read_oldest_position(profiles[row].ring, profiles[row].block_position)
     return size
 
 
