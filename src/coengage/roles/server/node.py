@@ -119,6 +119,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, live_tables, session, tasks)
         host = VersionLoader(config.serving, pool, tailer, resources, allocator, memory)
         pacer.is_log_late = lambda: host.is_log_late(serving_state.read().version)
+        pacer.is_serving = lambda: serving_state.read().version in host.versions
         reconciler = VersionReconciler(config, etcd, files, directory, host, serving_state, pacer, allocator, memory)
         degradation = DegradationMonitor(lambda: host.get_feed(serving_state.read().version))
         retriever = Retriever(config, node_state, host.versions, shards, reconciler.confirm)

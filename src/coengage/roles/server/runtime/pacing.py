@@ -35,6 +35,7 @@ class Pacer:
         self._due_time = self._adjusted_at = 0.0
         self._rate_share = _INITIAL_RATE_SHARE
         self.is_log_late: Callable[[], bool] = lambda: False  # The first sign of a saturated network or event loop.
+        self.is_serving: Callable[[], bool] = lambda: True  # Otherwise its responses are only forwarded.
         self.paced_bytes = 0  # The sum over the calls of `wait_for_bytes` while the server was busy.
 
     def is_busy(self) -> bool:
@@ -43,7 +44,7 @@ class Pacer:
             response_count = self._count_responses()
             self._is_busy = response_count - self._response_count > BUSY_RESPONSE_RATE * (now - self._sampled_at)
             self._response_count, self._sampled_at = response_count, now
-        return self._is_busy
+        return self._is_busy and self.is_serving()
 
     def choose_thread_count(self) -> int:
         return count_load_threads(self._core_count, self._process_count, self.is_busy())
