@@ -23,8 +23,8 @@ from coengage.roles.server.runtime.shared_memory import map_shared_file
 Key = TypeVar("Key")
 
 FRESHNESS_BYTES = 16
-_COLLECTION_DELAY = 10.0  # Longer than any request.
-_EARLY_COLLECTION_DELAYS = 0, 0.1, 0.3, 1.0  # A thread or a cancelled task may use a closed feed for a moment.
+# A request, a thread or a cancelled task may still use a released version. The sum is longer than any request.
+_COLLECTION_DELAYS = 0, 0.1, 0.3, 1, 3, 6
 
 
 class VersionLocation(NamedTuple):
@@ -101,21 +101,21 @@ async def open_version(files: VersionLocation, config: ServingConfig) -> LoadedV
     return loaded
 
 
-async def release_version(versions: dict[Key, Any], key: Key, has_cycles: bool = False) -> None:
-    """Remove the entry of `key`, and unmap it off the event loop unless a request still uses it."""
+async def release_version(versions: dict[Key, Any], key: Key) -> None:
+    """Remove the entry of `key`, and return once it is unmapped, because the next version may need its memory.
+
+    Reference cycles can retain it, such as the tracebacks of refused requests.
+    """
     if key in versions:
         references = [versions.pop(key)]
-        asyncio.get_running_loop().call_later(
-            _COLLECTION_DELAY, _collect_if_alive, reference := weakref.ref(references[0])
-        )
+        reference = weakref.ref(references[0])
         await asyncio.to_thread(references.clear)
-        for delay in _EARLY_COLLECTION_DELAYS if has_cycles else ():
+        for delay in _COLLECTION_DELAYS:
             if reference() is not None:
                 await asyncio.sleep(delay)
                 await asyncio.to_thread(_collect_if_alive, reference)
 
 
 def _collect_if_alive(reference: weakref.ref[Any]) -> None:
-    """Free a version that only reference cycles retain, such as the tracebacks of failed requests."""
     if reference() is not None:
         gc.collect()

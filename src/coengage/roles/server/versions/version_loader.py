@@ -116,7 +116,7 @@ class VersionLoader:
             live.freshness.close()
             self._allocator.release_file(live.state)
             async with AsyncExitStack() as cleanup:  # Also if cancelled, because a later image can get the same path.
-                cleanup.push_async_callback(release_version, self._feeds, image_path, has_cycles=True)
+                cleanup.push_async_callback(release_version, self._feeds, image_path)
                 if image_path in self._feed_tasks:
                     cleanup.push_async_callback(lambda: self._feeds[image_path].close())
                     await cancel_tasks(self._feed_tasks.pop(image_path))
