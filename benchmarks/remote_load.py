@@ -30,7 +30,6 @@ from coengage.events.timestamps import get_time_ms
 from tests.faults.dataset import compute_table_checksum
 
 EVENTS_PER_BATCH = 2000
-BRAND_COUNT = 10_007
 BOT_COUNT = 5  # The last users of a generated log. Only their events have copies in other chunks.
 STATUS_INTERVAL = 2.0
 STATUS_FIELDS = "version", "event_count", "event_checksum", "retained_share", "replicated_list_share"
@@ -56,8 +55,8 @@ async def send_batches(client, population, rate, seconds, part):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
     batches, time_ms, send_time, start_time = [], 0, 0.0, time.monotonic()
 
-    async def send_batch(events, send_time):
-        batches.append(batch := {"second": round(send_time, 3), **sum_events(events)})
+    async def send_batch(events, send_time, time_ms):
+        batches.append(batch := {"second": round(send_time, 3), "time_ms": time_ms, **sum_events(events)})
         batch["sampled_users"] = sample_event_users(events)
         with contextlib.suppress(UnavailableError):
             batch["offset"] = (await client.send_events(events)).offset
@@ -70,7 +69,7 @@ async def send_batches(client, population, rate, seconds, part):
             time_ms = max(get_time_ms(), time_ms + 1)
             time_ms += (part[0] - time_ms) % part[1]
             events = population.generate_live_events(EVENTS_PER_BATCH, time_ms, 1, seed=time_ms)
-            tasks.create_task(send_batch(events, send_time))
+            tasks.create_task(send_batch(events, send_time, time_ms))
             send_time += generator.exponential(EVENTS_PER_BATCH / rate)
     return batches
 
@@ -118,7 +117,7 @@ def main():
 def generate_items(output, nodes, user_share, part):
     """Write the attributes of the generated log's items as Parquet, for `coengage import-items`."""
     items = np.arange(part[0] - 1, Population(nodes, user_share=user_share).item_count, part[1])
-    columns = {"item_id": items, "category": items % CATEGORY_COUNT, "brand": items % BRAND_COUNT}
+    columns = {"item_id": items, "category": items % CATEGORY_COUNT}
     pq.write_table(pa.table({name: pa.array(values).cast("string") for name, values in columns.items()}), output)
 
 
@@ -216,7 +215,9 @@ def print_report(paths, window_seconds):
         latencies = [batch["latency"] for batch in batches if "latency" in batch]
         print(f"{len(latencies)} of {len(batches)} batches of {EVENTS_PER_BATCH} events were acknowledged")
         print("p50 {:.3f} s, p99 {:.3f} s, maximum {:.3f} s".format(*np.quantile(latencies or [0], [0.5, 0.99, 1])))
-    writes = [row for record in records for row in record["other_writes"]] + [row for row in batches if "offset" in row]
+    # Above 1,000 batches/s the timestamps run ahead, so the next run can repeat a batch.
+    distinct_batches = {batch["time_ms"]: batch for batch in batches if "offset" in batch}
+    writes = [*(row for record in records for row in record["other_writes"]), *distinct_batches.values()]
     if writes:
         event_count, checksum = (sum(write[name] for write in writes) for name in ("distinct_count", "checksum"))
         print(f"acknowledged: {event_count=} event_checksum={checksum % 2**64:016x}")

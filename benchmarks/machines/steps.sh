@@ -75,9 +75,19 @@ generate_log() {  # On the workers.
   coengage generate $POPULATION --part $(find_part $WORKER_HOSTS) --output-directory s3://bucket/events
 }
 
-send_events() {  # LABEL START_TIME SECONDS RATE, on the clients.
-  run_in_background "$1-events" python -m benchmarks.remote_load send-events $SERVER_URLS $POPULATION \
-    --part $(find_part $CLIENT_HOSTS) --start-time "$2" --seconds "$3" --rate "$4" --output "$OUTPUT_DIRECTORY/$1-events.json.gz"
+import_items() {  # On the clients.
+  python -m benchmarks.remote_load generate-items $POPULATION --part $(find_part $CLIENT_HOSTS) --output "$STATE_DIRECTORY/items.parquet"
+  coengage import-items "$STATE_DIRECTORY/items.parquet"
+}
+
+send_events() {  # LABEL START_TIME SECONDS RATE, on the clients. One process sends about 100,000 events/s.
+  local index count process
+  read -r index count < <(find_part $CLIENT_HOSTS)
+  for process in 0 1 2; do
+    run_in_background "$1-events-$process" python -m benchmarks.remote_load send-events $SERVER_URLS $POPULATION \
+      --part $((3 * index - process)) $((3 * count)) --start-time "$2" --seconds "$3" --rate "$4" \
+      --output "$OUTPUT_DIRECTORY/$1-events-$process.json.gz"
+  done
 }
 
 send_requests() {  # LABEL START_TIME SECONDS RATE STYLE [OPTION...], on the clients.

@@ -35,7 +35,7 @@ The bulk load took 175 s, or 13.7M events/s, against 447 s for 0.5.1's ordinary 
 heartbeats for 4 s and their tasks were repeated, probably while they compiled kernels. The first build started 81 s into it.
 
 The build with all events took **378 s**. The next two took 278 s without new events, and 307 s with 6% more. A limit is the larger of
-the tasks' CPU on 192 cores and their bytes at 383 MB/s per worker. The limits sum to 92 s.
+the tasks' CPU on 192 cores and their bytes at 383 MB/s per worker. The limits sum to 102 s.
 
 | Stage | Seconds | Limit | Task CPU, s | GB moved | Done, s | Cores | Why it took longer |
 | --- | --: | --: | --: | --: | --- | --- | --- |
@@ -69,7 +69,7 @@ busy or stolen, because a byte costs more CPU in TLS, the kernel and the tunnel 
 
 The slow clients of the first rows were on machines whose hosts stole cores, or got such machines' traffic: we did not separate those causes.
 A response took 157 µs of the request processes when routed, and 180 µs when five sixths were forwarded. In a profile of the mix, the
-ranking kernels had 42% of the samples. The median is that of the batch interval, which grows to 16 ms above 70% utilization.
+ranking kernels had 41% of the samples. The median is that of the batch interval, which grows to 16 ms above 70% utilization.
 All 208,287 batches of events were acknowledged, with a p99 of 1.6 s over the whole run.
 
 ## Publication
@@ -89,10 +89,10 @@ A server used 15.9 GiB (at most 16.5) with one version of 11.4 GiB and 9 minutes
 | Fault | Cause | Change |
 | --- | --- | --- |
 | Downloads flagged most responses | They ran at a fixed rate, on the event loop that also polls the log. One late shard flagged every server. | Downloads use threads, and slow down when the log lags. Changed words come from any replica. |
-| A server came within 1.4 GiB of its memory | The tracebacks of refused requests kept the old version mapped for 10 s, while the new one filled. 6 of 9 sampled servers did that. | An unload waits until every process has freed the version. |
+| A server came within 1.4 GiB of its memory | The tracebacks of refused requests kept the old version mapped for 10 s, while the new one filled. 6 of 10 sampled servers did that. | An unload waits until every process has freed the version. |
 | The third publication failed | The disk can't hold the previous, the current and the new version. | A download evicts older versions. |
 | A healthy graph was held back | The quality gate's default list overlap assumed a small catalog. | [It follows the served sample.](../../decisions/build/quality-gate.md) |
 | The first build had a fifth of the events, and slowed the import | It starts a minute after the first events. | It waits for a running import. |
 | Tuning was skipped | A worker can't hold the version. | Tuning reads a sample. |
-| 90% of the plain requests were refused for 3 minutes | The load generator's plain clients avoided flagged servers. So they all chose the one shard that was late for the others, and kept it overloaded. | They ignore the flag, as a load balancer does. The table has only later runs. |
+| 90% of the plain requests were refused for 3 minutes | The load generator's plain clients avoided flagged servers. So they all chose the one shard that was late for the others, and kept it overloaded. | They ignore the flag, as a load balancer does. The table omits those minutes. |
 | Plain clients kept using servers that swapped | The generator checked `/readyz` only at its start. | It checks twice a second. The last row's refusals include this fault. |
