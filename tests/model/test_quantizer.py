@@ -15,6 +15,7 @@ from coengage.model.quantizer import (
     assign_user_codes,
     balance_clusters,
     find_nearest_codes,
+    find_parents,
     train_codebook,
     train_quantizer,
 )
@@ -51,6 +52,21 @@ def test_search_within_the_beam_width_matches_exhaustive_search(seed):
     distances = np.linalg.norm(embeddings[:, None] - centroids, axis=2)
     codes = find_nearest_codes(Quantizer(first_level, second_level), embeddings, 7)
     np.testing.assert_allclose(np.take_along_axis(distances, codes, 1), np.sort(distances)[:, :7], atol=1e-3)
+
+
+@given(seeds, st.integers(1, 70), st.integers(1, 16))
+def test_nearest_parents_are_those_of_a_stable_sort(seed, parent_count, count):
+    vectors, parents = np.split(np.random.default_rng(seed).integers(3, size=(9 + parent_count, 4)), [9])
+    expected = np.argsort(np.sum((vectors[:, None] - parents) ** 2, axis=2), kind="stable")[:, :count]
+    np.testing.assert_array_equal(find_parents(np.float32(parents), np.float32(vectors), count), expected)
+
+
+def test_centroids_are_the_means_of_their_vectors_and_none_is_unused():
+    generator = np.random.default_rng(0)
+    vectors = np.float32(generator.standard_normal((12, 4))[generator.integers(12, size=600)])
+    centroids = train_codebook(vectors, 8, 0)
+    codes = find_parents(centroids, vectors, 1).ravel()
+    np.testing.assert_allclose(centroids, [vectors[codes == code].mean(axis=0) for code in range(8)], atol=1e-5)
 
 
 @given(seeds)

@@ -105,17 +105,19 @@ def create_event_set(rows: pa.Table, epoch_ms: int = 0) -> EventSet:
     )
     entries = Entries._make([user_indexes, item_indexes, type_indexes, times, *optional])
     events = EventSet(users, items, types, entries)
-    order = sort_lexically(
-        user_indexes,
-        times.max(initial=0) - times,
-        _compute_tie_keys(events),
-        type_indexes,
-        skews.view(np.uint64),
-        epochs.max(initial=0) - epochs,
-        values.max(initial=0) - values,
-    )
-    events = events.select_entries(order)
-    return events.select_entries(mark_run_starts(*events.entries[:5]))
+    events = events.select_entries(sort_lexically(user_indexes, times.max(initial=0) - times))
+    is_first = mark_run_starts(events.entries.users, events.entries.times)
+    rows = np.flatnonzero(~(is_first & np.append(is_first[1:], True)))  # Usually, few events share a user and a time.
+    tied = events.select_entries(rows)
+    _, _, tied_types, _, skews, epochs, values = tied.entries
+    keys = _compute_tie_keys(tied), tied_types, skews.view(np.uint64), epochs.max(initial=0) - epochs
+    tied = tied.select_entries(sort_lexically(np.cumsum(is_first[rows]), *keys, values.max(initial=0) - values))
+    columns: list[tuple[Any, ...]] = list(zip(events.entries, tied.entries, strict=True))
+    for column, tied_column in columns:
+        if column.flags.writeable:  # A zero column is not.
+            column[rows] = tied_column
+    is_first[rows] = mark_run_starts(*tied.entries[:5])
+    return events.select_entries(is_first)
 
 
 def _renumber_ids(union: Vocabulary, new_indexes: NDArray[np.uint32], column: NDArray[np.uint32]) -> NDArray[np.uint32]:

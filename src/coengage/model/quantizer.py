@@ -3,21 +3,30 @@
 import math
 from collections.abc import Iterable
 from itertools import chain, repeat
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-import faiss
 import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.rows import NO_INDEX
-from coengage.jit.arrays import get_array_address
+from coengage.graph.gather import sum_by_index
+from coengage.jit.arrays import prefetch_element
+from coengage.jit.columns import create_struct
 from coengage.jit.compile import compile_kernel
 from coengage.jit.float_lanes import fill_floats, multiply_add
-from coengage.jit.intrinsics import compile_entry
-from coengage.jit.lane_loads import load_word_lanes
-from coengage.jit.types import Array, Float32, UInt32
-from coengage.jit.vectors import LANE_COUNT, find_first_lane
+from coengage.jit.intrinsics import compile_entry, compile_inline, is_likely
+from coengage.jit.lane_loads import permute_lanes
+from coengage.jit.types import Array, Float32, Struct, UInt32
+from coengage.jit.vectors import (
+    LANE_COUNT,
+    fill_lanes,
+    find_first_lane,
+    load_vector,
+    number_lanes,
+    replace_lanes,
+    store_vector,
+)
 from coengage.model.encoder import normalize_rows
 
 NO_CODE = NO_INDEX
@@ -25,6 +34,8 @@ PROBE_COUNT = 4
 CAPACITY_FACTOR = 4  # Above this multiple of the mean size, a cluster passes users to related clusters.
 SAMPLES_PER_CENTROID = 128
 _BATCH_SIZE = 1024
+_ITERATION_COUNT, _SPLIT_SHIFT = 8, 1 / 1024
+_PREFETCH_DISTANCE = 4  # In vectors.
 _MAX_SAMPLE_SIZE = 1_000_000
 _MIN_BEAM_WIDTH, _MAX_BEAM_WIDTH = 3, 16  # First-level clusters whose second level is searched.
 _CLUSTERS_PER_BEAM_ENTRY = 2000
@@ -58,20 +69,30 @@ def get_sample_size(user_count: int) -> int:
     return min(user_count, _MAX_SAMPLE_SIZE)
 
 
+def _find_nearest(vectors: NDArray[np.float32], centroids: NDArray[np.float32]) -> tuple[NDArray[np.uint32], float]:
+    """Return each vector's nearest centroid, and the sum of the squared distances."""
+    codes, scores = _search_codebooks(vectors, [(np.arange(len(vectors)), centroids)], len(centroids), 1)
+    return codes.ravel(), float((np.vecdot(vectors, vectors) - 2 * scores.ravel()).clip(0).sum(dtype=np.float64))
+
+
 def _run_kmeans(
     vectors: NDArray[np.float32], size: int, seed: int, initial_centroids: NDArray[np.float32] | None = None
 ) -> NDArray[np.float32]:
-    faiss.omp_set_num_threads(1)
-    kmeans = faiss.Kmeans(
-        vectors.shape[1],
-        size,
-        niter=8,
-        seed=seed % 2**31,
-        min_points_per_centroid=1,
-        max_points_per_centroid=SAMPLES_PER_CENTROID,
-    )
-    kmeans.train(vectors, init_centroids=initial_centroids)
-    return np.asarray(kmeans.centroids)
+    """Run Lloyd's algorithm on a sample of `vectors`, which are more than `size`."""
+    generator = np.random.default_rng(seed)
+    vectors = vectors[generator.permutation(len(vectors))[: SAMPLES_PER_CENTROID * size]]
+    columns = np.ascontiguousarray(vectors.T)
+    centroids = vectors[:size] if initial_centroids is None else initial_centroids
+    for _ in range(_ITERATION_COUNT):
+        codes, _ = _find_nearest(vectors, centroids)
+        sizes = np.bincount(codes, minlength=size)
+        centroids = sum_by_index(codes, columns, size).T / np.maximum(sizes, 1).astype(np.float32)[:, None]
+        for empty in np.flatnonzero(sizes == 0):  # Each takes half of a large cluster.
+            large = generator.choice(size, p=(weights := np.maximum(sizes - 1, 0)) / weights.sum())
+            shift = centroids[large] * generator.choice([-_SPLIT_SHIFT, _SPLIT_SHIFT], vectors.shape[1])
+            centroids[empty], centroids[large] = centroids[large] + shift, centroids[large] - shift
+            sizes[empty], sizes[large] = sizes[large] // 2, sizes[large] - sizes[large] // 2
+    return np.ascontiguousarray(centroids)
 
 
 def train_codebook(
@@ -80,7 +101,7 @@ def train_codebook(
     """Return `previous`, or else k-means from it, if its error is within ERROR_TOLERANCE of a new codebook's."""
 
     def compute_error(centroids: NDArray[np.float32]) -> float:
-        return float(faiss.knn(vectors, centroids, 1)[0].sum())
+        return _find_nearest(vectors, centroids)[1]
 
     if len(vectors) <= size:
         return np.resize(vectors, (size, vectors.shape[1]))
@@ -97,49 +118,81 @@ def train_codebook(
     return centroids if compute_error(centroids) <= max_error else new_centroids
 
 
+class _Nearest(Struct):
+    """By vector: its `count` nearest centroids, whose scores descend. Both arrays end with a vector of padding."""
+
+    scores: Array[Float32]
+    codes: Array[UInt32]
+    count: int
+
+
+@compile_inline
+def _mark_greater(left: Any, right: Any) -> int:
+    """Compare float lanes. The bits of a positive difference are a positive integer."""
+    return int(multiply_add(right, -1.0, left) >= 1)
+
+
+@compile_inline
+def _insert_lane(vector: Any, lanes: int, values: Any) -> Any:
+    """Shift the consecutive `lanes` by one, drop the last, and take the first from `values`."""
+    shifted = permute_lanes(vector, number_lanes(0) + replace_lanes(fill_lanes(0), lanes, -1))
+    return replace_lanes(shifted, lanes & -lanes, 0) + replace_lanes(values, ~(lanes & -lanes), 0)
+
+
 @compile_entry
 def _merge_nearest(
-    products: Array[Float32],
-    half_norms: Array[Float32],
-    rows: Array[int],
-    first_code: int,
-    count: int,
-    all_scores: Array[Float32],
-    all_codes: Array[UInt32],
+    products: Array[Float32], half_norms: Array[Float32], rows: Array[int], first_code: int, nearest: _Nearest
 ) -> None:
-    """Insert centroids into the descending scores of `rows`. The nearest has the highest `product - norm^2 / 2`."""
+    """The nearest centroid has the highest `product - norm^2 / 2`. Both arrays end with a vector of padding."""
+    centroid_count, count = len(half_norms) - LANE_COUNT, nearest.count
     for position in range(len(rows)):
-        scores, codes = all_scores[count * rows[position] :], all_codes[count * rows[position] :]
-        row_products = products[position * len(half_norms) :]
-        for block in range(0, len(half_norms), LANE_COUNT):
-            lanes = (1 << min(len(half_norms) - block, LANE_COUNT)) - 1
-            norms = load_word_lanes(get_array_address(half_norms[block:]), lanes)
-            block_scores = multiply_add(norms, -1.0, load_word_lanes(get_array_address(row_products[block:]), lanes))
-            while True:
-                lanes &= multiply_add(fill_floats(scores[count - 1]), -1.0, block_scores) >= 1  # Positive differences.
-                if not lanes:
-                    break
-                centroid, column = block + find_first_lane(lanes), count - 1
-                score, lanes = row_products[centroid] - half_norms[centroid], lanes & lanes - 1
-                while column > 0 and scores[column - 1] < score:
-                    scores[column], codes[column] = scores[column - 1], codes[column - 1]
-                    column -= 1
-                scores[column], codes[column] = score, first_code + centroid
+        next_start = count * rows[min(position + _PREFETCH_DISTANCE, len(rows) - 1)]
+        prefetch_element(nearest.scores, next_start + count - 1)
+        prefetch_element(nearest.codes, next_start + count - 1)
+        row_products, start = products[position * centroid_count :], count * rows[position]
+        threshold = fill_floats(nearest.scores[start + count - 1])
+        for block in range(0, centroid_count, LANE_COUNT):
+            block_scores = multiply_add(load_vector(half_norms, block), -1.0, load_vector(row_products, block))
+            lanes = _mark_greater(block_scores, threshold)
+            while not is_likely(lanes == 0) and block + find_first_lane(lanes) < centroid_count:
+                centroid, scores = block + find_first_lane(lanes), load_vector(nearest.scores, start)
+                score = fill_floats(row_products[centroid] - half_norms[centroid])
+                lower_lanes = _mark_greater(score, scores) & (1 << count) - 1
+                scores = _insert_lane(scores, lower_lanes, score)
+                codes = _insert_lane(load_vector(nearest.codes, start), lower_lanes, fill_lanes(first_code + centroid))
+                store_vector(nearest.scores, start, scores)
+                store_vector(nearest.codes, start, codes)
+                threshold = permute_lanes(scores, fill_lanes(count - 1))
+                lanes &= lanes - 1 & _mark_greater(block_scores, threshold)
+
+
+def _allocate_padded(row_count: int, length: int, value: np.generic) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Return a matrix of `value`, and its elements with a vector of padding."""
+    elements = np.full(row_count * length + LANE_COUNT, value)
+    return elements[:-LANE_COUNT].reshape(row_count, length), elements
 
 
 def _search_codebooks(
-    vectors: NDArray[np.float32], searches: Iterable[tuple[NDArray[np.int64], NDArray[np.float32]]], count: int
+    vectors: NDArray[np.float32],
+    searches: Iterable[tuple[NDArray[np.int64], NDArray[np.float32]]],
+    codebook_size: int,
+    count: int,
 ) -> tuple[NDArray[np.uint32], NDArray[np.float32]]:
     """Return each vector's nearest centroids and their scores. A search is a codebook and the rows that visit it."""
-    scores = np.full((len(vectors), count), -np.inf, np.float32)
-    codes = np.full(scores.shape, NO_CODE, np.uint32)
-    results = Array[Float32](Float32, scores), Array[UInt32](UInt32, codes)
+    if count > LANE_COUNT:
+        raise ValueError(f"count must be at most {LANE_COUNT}, got {count}")
+    scores, padded_scores = _allocate_padded(len(vectors), count, np.float32(-np.inf))
+    codes, padded_codes = _allocate_padded(len(vectors), count, np.uint32(NO_CODE))
+    products, padded_products = _allocate_padded(min(len(vectors), _BATCH_SIZE), codebook_size, np.float32(0))
+    half_norms, padded_norms = _allocate_padded(1, codebook_size, np.float32(0))
+    product_array, norm_array = (Array[Float32](Float32, array) for array in (padded_products, padded_norms))
+    nearest = create_struct(_Nearest, padded_scores, padded_codes, count)
     for index, (rows, codebook) in enumerate(searches):
-        half_norms, first_code = Array.convert(Float32, np.vecdot(codebook, codebook) / 2), index * len(codebook)
+        half_norms[:] = np.vecdot(codebook, codebook) / 2
         for start in range(0, len(rows), _BATCH_SIZE):
             batch = rows[start : start + _BATCH_SIZE]
-            products = Array.convert(Float32, vectors.take(batch, axis=0) @ codebook.T)
-            _merge_nearest(products, half_norms, Array(int, batch), first_code, count, *results)
+            np.matmul(vectors.take(batch, axis=0), codebook.T, out=products[: len(batch)])
+            _merge_nearest(product_array, norm_array, Array(int, batch), index * codebook_size, nearest)
     return codes, scores
 
 
@@ -150,7 +203,9 @@ def _group_positions(labels: NDArray[np.uint32], label_count: int) -> list[NDArr
 
 
 def find_parents(first_level: NDArray[np.float32], vectors: NDArray[np.float32], count: int) -> NDArray[np.uint32]:
-    return _search_codebooks(vectors, [(np.arange(len(vectors)), first_level)], min(count, len(first_level)))[0]
+    return _search_codebooks(
+        vectors, [(np.arange(len(vectors)), first_level)], len(first_level), min(count, len(first_level))
+    )[0]
 
 
 def train_first_level(
@@ -199,7 +254,7 @@ def _search_clusters(
         (positions // parents.shape[1], quantizer.first_level[parent] + quantizer.second_level[parent])
         for parent, positions in enumerate(_group_positions(parents, len(quantizer.first_level)))
     )
-    codes, scores = _search_codebooks(embeddings, searches, count)
+    codes, scores = _search_codebooks(embeddings, searches, quantizer.branch_count, count)
     codes[~embeddings.any(axis=1)] = NO_CODE
     return codes, scores
 
