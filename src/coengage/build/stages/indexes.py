@@ -232,26 +232,26 @@ def _select_trending_items(
 
 
 def index_items(store: Store, inputs: IndexInputs, partition: int) -> IndexResult:
-    reports, report_offsets = read_shuffle(store, inputs.reports, partition, _ItemReport)
-    items, indexes = encode_ids(
-        pa.chunked_array([Rows(compute_offsets(reports.id_lengths), reports.id_bytes).to_arrow()])
-    )
+    """Each part of the reports is freed after its use, since nearly distinct items make this the largest task."""
+    (id_lengths, id_bytes, terms, trends), report_offsets = read_shuffle(store, inputs.reports, partition, _ItemReport)
+    (ids, _), indexes = encode_ids(pa.chunked_array([Rows(compute_offsets(id_lengths), id_bytes).to_arrow()]))
+    del id_lengths, id_bytes, _
 
     report_times = inputs.newest_times
     decay = repeat_rows(compute_decay(report_times, report_times.max(), inputs.ranking), report_offsets)
-    statistics = sum_item_statistics(indexes, reports.statistics, decay)
-    degrees, pair_count = statistics.degrees, inputs.pair_count
-    features, window_count = create_item_features(statistics, pair_count, inputs.ranking, inputs.sampling)
-    replies = take_columns(features, indexes)
+    statistics = sum_item_statistics(indexes, terms, decay)
+    node_file = write_columns(store, "item-nodes", partition, Nodes(ids, statistics.degrees))
+    del ids, terms, decay
+    trending_items = _select_trending_items(inputs, trends, report_offsets, indexes, statistics.degrees)
+    del trends
+    features, window_count = create_item_features(statistics, inputs.pair_count, inputs.ranking, inputs.sampling)
     popular = _select_top_items(statistics.popularity, POPULAR_LENGTH, len(inputs.aggregates))
     return IndexResult(
-        write_columns(store, "item-nodes", partition, Nodes(items.ids, degrees)),
-        write_shuffle(store, "item-features", partition, replies, report_offsets),
+        node_file,
+        write_shuffle(store, "item-features", partition, take_columns(features, indexes), report_offsets),
         write_columns(store, "item-statistics", partition, statistics),
         write_messages(store, "popular", partition, [ScoredItems(popular, statistics.popularity[popular])]),
-        write_columns(
-            store, "trends", partition, _select_trending_items(inputs, reports.trends, report_offsets, indexes, degrees)
-        ),
-        len(degrees),
+        write_columns(store, "trends", partition, trending_items),
+        len(statistics.degrees),
         window_count,
     )
