@@ -8,11 +8,13 @@ from numba import types
 from numba.core import cgutils
 
 from coengage.jit.intrinsics import compile_inline, define_intrinsic
+from coengage.jit.lane_compression import _emit_call as emit_call
 from coengage.jit.lane_gather import gather_lanes
 from coengage.jit.vectors import (
     ALL_LANES,
     LANE_COUNT,
     VECTOR,
+    emit_shuffle,
     expand_mask,
     fill_lanes,
     has_cpu_feature,
@@ -20,7 +22,7 @@ from coengage.jit.vectors import (
     replace_lanes,
 )
 
-_INT32 = ir.IntType(32)
+_INT32, _HALVES = ir.IntType(32), (range(8), range(8, LANE_COUNT))
 _HAS_PERMUTATIONS = has_cpu_feature("avx512f")
 
 
@@ -34,10 +36,20 @@ def _emit_load(bit_count: int, builder: Any, address: Any, mask: Any) -> Any:
     return builder.zext(vector, ir.VectorType(_INT32, LANE_COUNT))
 
 
+def _permute_halves(builder: Any, vector: Any, indexes: Any) -> Any:
+    """Return 8 lanes. `indexes` is half of a vector."""
+    low, high = (
+        emit_call(builder, "llvm.x86.avx2.permd", [emit_shuffle(builder, vector, half), indexes]) for half in _HALVES
+    )
+    return builder.select(builder.icmp_signed("<", builder.shl(indexes, indexes.type([28] * 8)), indexes.type(None)), high, low)
+
+
 def _emit_permutation(builder: Any, vector: Any, indexes: Any) -> Any:
     if _HAS_PERMUTATIONS:
-        function_type, name = ir.FunctionType(vector.type, [vector.type] * 2), "llvm.x86.avx512.permvar.si.512"
-        return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), [vector, indexes])
+        return emit_call(builder, "llvm.x86.avx512.permvar.si.512", [vector, indexes])
+    if has_cpu_feature("avx2"):
+        low, high = (_permute_halves(builder, vector, emit_shuffle(builder, indexes, half)) for half in _HALVES)
+        return emit_shuffle(builder, low, range(LANE_COUNT), high)
     result, indexes = vector, builder.and_(indexes, indexes.type([LANE_COUNT - 1] * LANE_COUNT))
     for lane in map(_INT32, range(LANE_COUNT)):
         value = builder.extract_element(vector, builder.extract_element(indexes, lane))
