@@ -8,11 +8,17 @@ from numpy.typing import NDArray
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.jit.arrays import as_uint32
 from coengage.jit.intrinsics import compile_entry, compile_inline
-from coengage.jit.types import Array, Bytes, Float32, UInt8, UInt32
+from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_dtype
+
+
+class _StoredEntry(Struct):
+    index: UInt32
+    score: UInt16
+
 
 # A stored weight is a positive float32 without its lowest SCORE_SHIFT bits: relative error below 0.4%.
 SCORE_SHIFT = 15
-STORED_ENTRY = np.dtype([("index", "<u4"), ("score", "<u2")])
+STORED_ENTRY = get_dtype(_StoredEntry)
 
 # A row of a product's right operand is one byte with its index width in bits, then entries of 4 or 5 bytes: first the
 # fifth bytes of all entries, then their low words. From its lowest bit, an entry holds the index, a time step if the
@@ -32,16 +38,26 @@ def round_weights(weights: NDArray[np.float32], shift: int = SCORE_SHIFT) -> NDA
     return weights
 
 
+@compile_entry
+def _copy_entries(indexes: Array[UInt32], bits: Array[UInt32], entries: Array[_StoredEntry], is_packing: bool) -> None:
+    for row in range(len(entries)):
+        if is_packing:
+            entries[row].index, entries[row].score = indexes[row], bits[row] >> SCORE_SHIFT
+        else:
+            indexes[row], bits[row] = entries[row].index, entries[row].score << SCORE_SHIFT
+
+
 def pack_lists(lists: NeighborLists) -> Rows:
-    entries = np.empty(len(lists.indexes), STORED_ENTRY)
-    entries["index"], entries["score"] = lists.indexes, lists.weights.view(np.uint32) >> SCORE_SHIFT
-    return Rows(lists.offsets * entries.itemsize, entries.view(np.uint8))
+    data = np.empty(len(lists.indexes) * STORED_ENTRY.itemsize, np.uint8)
+    bits = Array.convert(UInt32, lists.weights.view(np.uint32))
+    _copy_entries(Array.convert(UInt32, lists.indexes), bits, Array(_StoredEntry, data), True)
+    return Rows(lists.offsets * STORED_ENTRY.itemsize, data)
 
 
 def unpack_lists(rows: Rows) -> NeighborLists:
-    entries = rows.data.view(STORED_ENTRY)
-    weights = np.left_shift(entries["score"], SCORE_SHIFT, dtype=np.uint32).view(np.float32)
-    return NeighborLists(rows.offsets // entries.itemsize, entries["index"].copy(), weights)
+    indexes, bits = (np.empty(len(rows.data) // STORED_ENTRY.itemsize, np.uint32) for _ in range(2))
+    _copy_entries(Array(UInt32, indexes), Array(UInt32, bits), Array(_StoredEntry, rows.data), False)
+    return NeighborLists(rows.offsets // STORED_ENTRY.itemsize, indexes, bits.view(np.float32))
 
 
 @compile_inline

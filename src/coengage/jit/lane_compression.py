@@ -24,7 +24,7 @@ _HALF_COUNT = LANE_COUNT // 2
 _ORDERS = bytearray(lane for mask in range(256) for lane in sorted(range(8), key=lambda lane: ~mask >> lane & 1))
 
 
-def _emit_call(builder: Any, name: str, arguments: list[Any]) -> Any:
+def emit_call(builder: Any, name: str, arguments: list[Any]) -> Any:
     function_type = ir.FunctionType(arguments[0].type, [argument.type for argument in arguments])
     return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
 
@@ -37,7 +37,7 @@ def _permute_half(builder: Any, vector: Any, mask: Any, start: int) -> Any:
     source = half = emit_shuffle(builder, vector, range(start, start + _HALF_COUNT))
     order = builder.zext(emit_load(builder, address, ir.VectorType(_BYTE, _HALF_COUNT)), half.type)
     if has_cpu_feature("avx2"):  # LLVM doesn't always recognize the loop as this instruction.
-        return _emit_call(builder, "llvm.x86.avx2.permd", [source, order])
+        return emit_call(builder, "llvm.x86.avx2.permd", [source, order])
     for lane in map(_INT32, range(_HALF_COUNT)):
         half = builder.insert_element(half, builder.extract_element(source, builder.extract_element(order, lane)), lane)
     return half
@@ -51,7 +51,7 @@ def _compress_parts(builder: Any, vector: Any, mask: Any) -> list[Any]:
     if not has_cpu_feature("avx512f"):
         return [_permute_half(builder, vector, mask, start) for start in (0, _HALF_COUNT)]
     name = f"llvm.experimental.vector.compress.v{LANE_COUNT}i32"
-    return [_emit_call(builder, name, [vector, expand_mask(builder, mask), vector])]
+    return [emit_call(builder, name, [vector, expand_mask(builder, mask), vector])]
 
 
 def _emit_store_lanes(builder: Any, pointer: Any, vector: Any, mask: Any) -> None:

@@ -8,7 +8,7 @@ from numba import types
 from numba.core import cgutils
 
 from coengage.jit.intrinsics import compile_inline, define_intrinsic
-from coengage.jit.lane_compression import _emit_call as emit_call
+from coengage.jit.lane_compression import emit_call
 from coengage.jit.lane_gather import gather_lanes
 from coengage.jit.vectors import (
     ALL_LANES,
@@ -41,7 +41,9 @@ def _permute_halves(builder: Any, vector: Any, indexes: Any) -> Any:
     low, high = (
         emit_call(builder, "llvm.x86.avx2.permd", [emit_shuffle(builder, vector, half), indexes]) for half in _HALVES
     )
-    return builder.select(builder.icmp_signed("<", builder.shl(indexes, indexes.type([28] * 8)), indexes.type(None)), high, low)
+    return builder.select(
+        builder.icmp_signed("<", builder.shl(indexes, indexes.type([28] * 8)), indexes.type(None)), high, low
+    )
 
 
 def _emit_permutation(builder: Any, vector: Any, indexes: Any) -> Any:

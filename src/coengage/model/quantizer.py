@@ -16,16 +16,11 @@ from coengage.jit.columns import create_struct
 from coengage.jit.compile import compile_kernel
 from coengage.jit.float_lanes import fill_floats, multiply_add
 from coengage.jit.intrinsics import compile_entry, compile_inline, is_likely
-from coengage.jit.lane_loads import permute_lanes
 from coengage.jit.types import Array, Float32, Struct, UInt32
 from coengage.jit.vectors import (
     LANE_COUNT,
-    fill_lanes,
     find_first_lane,
     load_vector,
-    number_lanes,
-    replace_lanes,
-    store_vector,
 )
 from coengage.model.encoder import normalize_rows
 
@@ -119,7 +114,7 @@ def train_codebook(
 
 
 class _Nearest(Struct):
-    """By vector: its `count` nearest centroids, whose scores descend. Both arrays end with a vector of padding."""
+    """By vector: its `count` nearest centroids, whose scores descend."""
 
     scores: Array[Float32]
     codes: Array[UInt32]
@@ -133,10 +128,12 @@ def _mark_greater(left: Any, right: Any) -> int:
 
 
 @compile_inline
-def _insert_lane(vector: Any, lanes: int, values: Any) -> Any:
-    """Shift the consecutive `lanes` by one, drop the last, and take the first from `values`."""
-    shifted = permute_lanes(vector, number_lanes(0) + replace_lanes(fill_lanes(0), lanes, -1))
-    return replace_lanes(shifted, lanes & -lanes, 0) + replace_lanes(values, ~(lanes & -lanes), 0)
+def _insert_centroid(nearest: _Nearest, start: int, score: float, code: int) -> None:
+    scores, codes, column = nearest.scores[start:], nearest.codes[start:], nearest.count - 1
+    while column > 0 and scores[column - 1] < score:
+        scores[column], codes[column] = scores[column - 1], codes[column - 1]
+        column -= 1
+    scores[column], codes[column] = score, code
 
 
 @compile_entry
@@ -155,21 +152,16 @@ def _merge_nearest(
             block_scores = multiply_add(load_vector(half_norms, block), -1.0, load_vector(row_products, block))
             lanes = _mark_greater(block_scores, threshold)
             while not is_likely(lanes == 0) and block + find_first_lane(lanes) < centroid_count:
-                centroid, scores = block + find_first_lane(lanes), load_vector(nearest.scores, start)
-                score = fill_floats(row_products[centroid] - half_norms[centroid])
-                lower_lanes = _mark_greater(score, scores) & (1 << count) - 1
-                scores = _insert_lane(scores, lower_lanes, score)
-                codes = _insert_lane(load_vector(nearest.codes, start), lower_lanes, fill_lanes(first_code + centroid))
-                store_vector(nearest.scores, start, scores)
-                store_vector(nearest.codes, start, codes)
-                threshold = permute_lanes(scores, fill_lanes(count - 1))
+                centroid = block + find_first_lane(lanes)
+                _insert_centroid(nearest, start, row_products[centroid] - half_norms[centroid], first_code + centroid)
+                threshold = fill_floats(nearest.scores[start + count - 1])
                 lanes &= lanes - 1 & _mark_greater(block_scores, threshold)
 
 
-def _allocate_padded(row_count: int, length: int, value: np.generic) -> tuple[NDArray[Any], NDArray[Any]]:
-    """Return a matrix of `value`, and its elements with a vector of padding."""
-    elements = np.full(row_count * length + LANE_COUNT, value)
-    return elements[:-LANE_COUNT].reshape(row_count, length), elements
+def _allocate_padded(row_count: int, length: int) -> tuple[NDArray[np.float32], Array[Float32]]:
+    """Return a matrix, and its elements with a vector of padding."""
+    elements = np.zeros(row_count * length + LANE_COUNT, np.float32)
+    return elements[:-LANE_COUNT].reshape(row_count, length), Array(Float32, elements)
 
 
 def _search_codebooks(
@@ -179,14 +171,11 @@ def _search_codebooks(
     count: int,
 ) -> tuple[NDArray[np.uint32], NDArray[np.float32]]:
     """Return each vector's nearest centroids and their scores. A search is a codebook and the rows that visit it."""
-    if count > LANE_COUNT:
-        raise ValueError(f"count must be at most {LANE_COUNT}, got {count}")
-    scores, padded_scores = _allocate_padded(len(vectors), count, np.float32(-np.inf))
-    codes, padded_codes = _allocate_padded(len(vectors), count, np.uint32(NO_CODE))
-    products, padded_products = _allocate_padded(min(len(vectors), _BATCH_SIZE), codebook_size, np.float32(0))
-    half_norms, padded_norms = _allocate_padded(1, codebook_size, np.float32(0))
-    product_array, norm_array = (Array[Float32](Float32, array) for array in (padded_products, padded_norms))
-    nearest = create_struct(_Nearest, padded_scores, padded_codes, count)
+    scores = np.full((len(vectors), count), -np.inf, np.float32)
+    codes = np.full(scores.shape, NO_CODE, np.uint32)
+    products, product_array = _allocate_padded(min(len(vectors), _BATCH_SIZE), codebook_size)
+    half_norms, norm_array = _allocate_padded(1, codebook_size)
+    nearest = create_struct(_Nearest, scores, codes, count)
     for index, (rows, codebook) in enumerate(searches):
         half_norms[:] = np.vecdot(codebook, codebook) / 2
         for start in range(0, len(rows), _BATCH_SIZE):
