@@ -63,8 +63,13 @@ def _choose_step(request: MergeRequest) -> int:
 
 
 def _choose_thread_count(request: MergeRequest) -> int:
-    """A node's two merges leave half of its cores to commits and to etcd. Larger steps would take too much memory."""
-    return min(max(read_core_count() // 4, 1), _MAX_THREAD_COUNT) if request.read_size <= MAX_MERGED_BYTES else 1
+    """A node's two merges leave half of its cores to commits and to etcd. Larger steps would take too much memory.
+
+    A thread holds the GIL for a fifth of its time, so more of them would stall the relay's commits of live events.
+    """
+    if request.read_size > MAX_MERGED_BYTES or any(segment.holds_live_events for segment in request.inputs):
+        return 1
+    return min(max(read_core_count() // 4, 1), _MAX_THREAD_COUNT)
 
 
 async def merge_segments(
