@@ -51,6 +51,19 @@ The declaration without its slack is 1,843 MiB. No request failed. 467 of the Py
 `python -m tests.faults.memory_run` had passed only the last of [its runs](server-memory.md#a-run-under-a-memory-limit). Its servers now declare their limit, and its first run passed, shortened to 14 minutes.
 They used at most 1,324 of 1,536 MiB. The flag ended with the first build, 33 s after the peak, and none of 762 later probes had it. The peak's graph is also smaller than it was, with short history rows.
 
+## Oversized versions with default settings
+
+Reading the rules for ways in which a version exceeds its half without `serving.resident_versions = 1` gave these cases. None was seen in a run.
+
+| Case | Now |
+| --- | --- |
+| A build starts while the smallest server restarts, or after a full stop. Servers that have left didn't count, so the version had a larger limit, or none. | Those that the current version names still count. |
+| A smaller server joins during the build, or the first servers do | The limit is read again after the build, which is repeated if it exceeds that by 5%. |
+| A cluster shrinks from 4 replicas, and kept one resident version for good | It ends below 3 per shard. At 4, one server's maintenance would halve the versions. |
+| One of two replicas stops while the other loads (memory6-4) | It [waits for the other](../publication/zones.md#lending-a-server). A crash at that time still gives 503s. |
+| The last day alone exceeds a half | Still a swap, because those events may not be evicted. Its lists were pruned to nothing although it took both halves, and now get the rest of those. |
+| The last day exceeds both halves | Still refused, for the same reason. |
+
 ## What remains
 
 - The pool's overflow blocks grow with other shards' activities, which a full live state still applies. A deletion can touch 8 more bytes per item. Only the slack covers both.

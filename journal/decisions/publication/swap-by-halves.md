@@ -56,4 +56,4 @@ With two resident versions, 4 replicas and one slow server, the commit rule alon
 | Let the controller compare sizes, instead of the servers | It lacks the size of an earlier release's graph, and must know who has downloaded the files anyway. |
 | Swap whole replica groups | The slowest download of a group would delay all of it. Groups only decide where a forwarded request goes. |
 
-**Not built.** A shard's only server borrows no other server. A server's disk had to hold three builds, [until later](server-downloads.md).
+**Later changes.** [The halves span the zones, and a shard with one server borrows another](zones.md). A server's disk had to hold three builds, [until later](server-downloads.md).
