@@ -22,7 +22,6 @@ _SINGLE_NODE_FAULTS = (
     "erase_disk",
     "restore_old_disk",
     "corrupt_disk",
-    "stop_shard",  # Its other nodes leave only after the handover.
 )
 _OUTAGE_FAULTS = ("kill_node", "pause_node", "partition_node")
 _MAX_FAILOVER_SECONDS = 10  # The library's timeout for reads. It also bounds a gap in ingest.
@@ -90,6 +89,17 @@ def check_failover(history):
             for call in calls:
                 if fault.start < call.start < end_time and count_overlaps(call, faults) == 1:
                     yield call, call.result is not None and call.end - call.start < _MAX_FAILOVER_SECONDS
+
+
+def check_handover(history):
+    """No read gets 503 from the SIGTERM to all replicas of a shard until their restart."""
+    faults, outcomes = select_faults(history, SERVING_ROLES), []
+    reads = [read for read in history if read.kind in READ_KINDS and read.status and "stale_after" not in read.error]
+    for fault in faults:
+        if fault.key.startswith("stop_shard") and not count_overlaps(fault, faults):
+            start_time, end_time = fault.start, fault.result["removed_at"]
+            outcomes += [(read, read.status == 200) for read in reads if start_time < read.start < read.end < end_time]
+    yield from outcomes if get_setting(history, "has_replicas") else ()
 
 
 def check_zone_loss(history):

@@ -207,7 +207,7 @@ MUTATIONS = {
         node_groups=(("server-0",),),
     ),
     "no_handover": Mutation(
-        "failover",
+        "handover",
         "roles/server/node.py",
         "await reconciler.hand_over_shard()",
         "pass",

@@ -226,6 +226,12 @@ def test_library_must_be_served_without_one_zone(offset, is_valid):
     assert is_accepted(availability_checks.check_zone_loss, fault, call) == is_valid
 
 
+@pytest.mark.parametrize(("result", "is_valid"), [({}, True), (None, False)])
+def test_stopping_shard_must_be_handed_over(result, is_valid):
+    fault, read = create_fault("stop_shard server-0", 10, 20), create_operation("u2i2i", 0, 18, result)
+    assert is_accepted(availability_checks.check_handover, fault, read) == is_valid
+
+
 def test_check_without_a_case_fails_unless_it_is_optional():
     history, verdicts = create_history(), {"pool": Verdict(1, []), "shard_isolation": Verdict(0, [])}
     assert list_failures(history, verdicts) == ["shard_isolation: the history has no case"]

@@ -32,7 +32,7 @@ def check_history(history, checks=CHECKS):
 
 def list_failures(history, verdicts, optional_names=()):
     """Describe each check that has a violation, or that has no case although it applies and is not optional."""
-    optional_names = {*optional_names, "storage_outage", "zone_loss"}  # Only some scenarios have such faults.
+    optional_names = {*optional_names, "handover", "storage_outage", "zone_loss"}  # Few scenarios have such faults.
     if not any(operation.kind == "identified_write" for operation in history):
         optional_names.add("write_ids")
     if not select_successes(history, "start"):

@@ -69,6 +69,21 @@ def test_only_the_misspelled_request_is_refused(servers, target, names):
     assert [status for status, _ in responses] == [200 if name == "in_stock" else 400 for name in names]
 
 
+def test_lost_shard_fails_only_its_own_users_in_a_forwarded_batch(tmp_path):
+    manifest = write_graph(generate_graph(seed=1), tmp_path, 2)
+    with start_server(tmp_path / "forwarding") as forwarding, start_server(tmp_path / "current") as current:
+        current.load_version(1, manifest, tmp_path)
+        addresses = (current.config.node.address,)
+        for server in forwarding, current:
+            server.set_routes({1: [ShardRoute(addresses, addresses), ShardRoute()]})
+        current.set_state()
+        forwarding._state.write(ServingState(is_between_versions=True))
+        targets = [f"/v1/recommendations?user_id=user-{index}" for index in range(20)]
+        expected = [status for status, _ in read_responses(current, targets)]
+        assert set(expected) == {200, 503}
+        wait_until(lambda: [status for status, _ in read_responses(forwarding, targets)] == expected, "the statuses")
+
+
 def set_servers(forwarder, peers):
     forwarder.set_routes([ShardRoute(ready=tuple(peer.config.node.address for peer in peers))])
 

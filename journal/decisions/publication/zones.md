@@ -62,3 +62,11 @@ In the last row, the gaps that we traced came from the 13 s in which the control
 | `--zones --swaps --servers 8` | 12 of those, each in a phase of a swap | 192,019 | 28,109 | 0 |
 | `--fault-pattern _shard`, before the fix above | 4 kills of a shard and 4 SIGTERMs | 87,990 | 5,723 during the SIGTERMs | 5 failed calls |
 | The same, after it | The same | 69,614 | 3,807 | 0 |
+| `--swaps --config archive --servers 8` | 3 kills and a change of the shard count and back, with retractions and 5 rollbacks | 94,114 | 7,280 | 0 |
+
+The mutation `placement_without_zones` fails 145 calls. The check of failover missed `no_handover`, because the next publication came within the client's
+10 s of retries. So `check_handover` forbids any 503. On the recorded histories, it finds 234 among 3,697 reads of that mutation, and none among the 12,626 of the fourth row.
+
+**A bug that lending exposed.** With a shard down for 22 s, 5 of 789 reads of the *other* shard's users failed. The lent server forwards its requests while it loads,
+and the receiver refused a whole batch if one user's shard was lost. It now answers such a batch by shard, and the same scenario passed. If the lost shard is silent
+instead of dead, the batch can still exceed the forwarder's timeout of 1 s. We did not measure that case.

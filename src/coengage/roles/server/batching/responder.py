@@ -72,12 +72,15 @@ class Responder:
         except UnavailableError:
             self._answer_by_version(batch, may_forward=False)
             return
-        self._metrics.increment(Counter.FORWARDED_READS, batch.size)
+        self._metrics.increment(Counter.FORWARDED_READS, batch.size - len(result.unavailable_rows))
         responses = result.responses
-        if result.invalid_rows:
+        if result.unavailable_rows:
+            self._answer_by_version(batch.select_rows(result.unavailable_rows), may_forward=False)
+        if failed_rows := {*result.invalid_rows, *result.unavailable_rows}:
             errors = {row: InvalidInputError(decode_status(responses[row])[1]) for row in result.invalid_rows}
-            batch = self._refuse_invalid_rows(batch, errors)
-            responses = [response for row, response in enumerate(responses) if row not in errors]
+            self._refuse_invalid_rows(batch, errors)
+            rows = [row for row in range(batch.size) if row not in failed_rows]
+            batch, responses = batch.select_rows(rows), [responses[row] for row in rows]
         if batch.size:
             self._sender.send_copies(batch, responses)
         self._count_flags(result.degraded_count, batch.size * result.is_stale)

@@ -49,6 +49,7 @@ class ForwardedResponses(msgspec.Struct):
     degraded_count: int = 0
     is_stale: bool = False
     invalid_rows: list[int] = []  # The indexes of the `responses` with status 400.
+    unavailable_rows: list[int] = []  # Of the empty `responses`, whose shard did not answer.
 
 
 class PeerRefusalError(UnavailableError):
@@ -102,6 +103,7 @@ class ReadForwarder:
                 first.degraded_count + second.degraded_count,
                 first.is_stale or second.is_stale,
                 first.invalid_rows + [middle + row for row in second.invalid_rows],
+                first.unavailable_rows + [middle + row for row in second.unavailable_rows],
             )
         async with self._request("POST", BATCH_PATH, body, {}, _READ_TIMEOUT, is_own_shard) as response:
             return msgspec.msgpack.decode(await response.read(), type=ForwardedResponses)

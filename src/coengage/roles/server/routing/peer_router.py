@@ -1,13 +1,15 @@
 """Answers the reads that lagging servers forward (failover.py), on connections that PeerTransport authenticated."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
 
 import msgspec
 
-from coengage.core.errors import CoengageError, InvalidInputError, UnavailableError
+from coengage.core.errors import CoengageError, InvalidInputError, OverloadError, UnavailableError
 from coengage.events.schema import MAX_BODY_BYTES
 from coengage.retrieval.attributes.names import find_name_errors
+from coengage.retrieval.requests import Request
 from coengage.roles.server.app.routes import ROUTES
 from coengage.roles.server.http.connection import Admission, HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
@@ -20,7 +22,7 @@ from coengage.roles.server.reads.failover import (
     ForwardedBatch,
     ForwardedResponses,
 )
-from coengage.roles.server.reads.retriever import Retriever
+from coengage.roles.server.reads.retriever import Retriever, ServingSnapshot
 from coengage.roles.server.reads.runner import ReadRunner
 
 
@@ -29,19 +31,40 @@ async def _answer_probe(retriever: Retriever) -> None:
         await retriever.confirm_snapshot(None)
 
 
+async def _answer_separately(snapshot: ServingSnapshot, requests: list[Request]) -> ForwardedResponses:
+    """The requests are those of different clients, so neither an invalid one nor a lost shard may fail the others."""
+    errors = find_name_errors(snapshot.loaded.local_shard.live.attributes, requests)
+    responses = {row: encode_error_response(error) for row, error in errors.items()}
+    result = ForwardedResponses(is_stale=snapshot.is_stale(), invalid_rows=list(errors))
+    valid_rows = [row for row in range(len(requests)) if row not in errors]
+
+    async def answer_rows(rows: list[int]) -> None:
+        try:
+            contents, degraded_count = await snapshot.recommend(
+                [requests[row] for row in rows], get_json_response_head()
+            )
+        except UnavailableError:
+            result.unavailable_rows += rows
+        else:
+            responses.update(zip(rows, contents, strict=True))
+            result.degraded_count += degraded_count
+
+    groups = snapshot.loaded.engine.group_valid_requests([requests[row] for row in valid_rows])
+    await asyncio.gather(*[answer_rows([valid_rows[index] for index in group.rows]) for group in groups])
+    result.responses = [responses.get(row, b"") for row in range(len(requests))]
+    return result
+
+
 async def _answer_batch(retriever: Retriever, request: HttpRequest) -> Content:
     forwarded = msgspec.msgpack.decode(request.body, type=ForwardedBatch)
     snapshot = await retriever.confirm_snapshot(forwarded.min_version)
-    errors: dict[int, InvalidInputError] = {}
     try:
         responses, degraded_count = await snapshot.recommend(forwarded.requests, get_json_response_head())
-    except InvalidInputError:  # The requests are those of different clients.
-        errors = find_name_errors(snapshot.loaded.local_shard.live.attributes, forwarded.requests)
-        valid_requests = [item for row, item in enumerate(forwarded.requests) if row not in errors]
-        responses, degraded_count = await snapshot.recommend(valid_requests, get_json_response_head())
-        for row, error in errors.items():
-            responses.insert(row, encode_error_response(error))
-    result = ForwardedResponses(responses, degraded_count, snapshot.is_stale(), list(errors))
+        result = ForwardedResponses(responses, degraded_count, snapshot.is_stale())
+    except OverloadError:
+        raise
+    except (InvalidInputError, UnavailableError):
+        result = await _answer_separately(snapshot, forwarded.requests)
     return Content([msgspec.msgpack.encode(result)], "application/msgpack")
 
 
