@@ -7,6 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from coengage.core.rows import NO_INDEX, NeighborLists, compute_offsets
+from coengage.graph.float_math import compute_exp2, compute_log1p, compute_powers
 from coengage.graph.lists import sum_rows, take_rows
 from coengage.graph.packing import SCORE_SHIFT, pack_lists, pack_operand, unpack_lists
 from coengage.graph.products import References, multiply_capped
@@ -31,6 +32,21 @@ def generate_rows(indexes, weights, min_size=0):
 def test_sort_lexically_is_a_stable_sort(rows):
     keys = np.array(rows, np.uint64).reshape(-1, 3).T
     assert sort_lexically(*keys).tolist() == sorted(range(len(rows)), key=rows.__getitem__)
+
+
+@pytest.mark.parametrize("bit_count", [1, 11, 12, 23, 33, 34, 60, 63])
+def test_sort_lexically_of_many_keys_is_a_stable_sort(bit_count):
+    generator = np.random.default_rng(bit_count)
+    keys = generator.choice(generator.integers(2**bit_count, size=1000), (2, 5000))
+    np.testing.assert_array_equal(sort_lexically(keys[0]), np.argsort(keys[0], kind="stable"))
+    np.testing.assert_array_equal(sort_lexically(*keys), np.lexsort(keys[::-1]))
+
+
+def test_float32_functions_agree_with_float64():
+    values = np.geomspace(1e-30, 1e30, 1000, dtype=np.float32)
+    np.testing.assert_allclose(compute_log1p(values.copy()), np.log1p(np.float64(values)), rtol=1e-6)
+    np.testing.assert_allclose(compute_powers(values, 0.75), np.float64(values) ** 0.75, rtol=2e-5)
+    np.testing.assert_allclose(compute_exp2(np.log2(values)), values, rtol=2e-5)
 
 
 @given(st.lists(st.integers(0, 5) | st.integers(0, 2**63 - 1)))

@@ -23,6 +23,7 @@ from coengage.graph.event_sets import (
     hash_values,
     remove_future_copies,
 )
+from coengage.graph.float_math import compute_log1p
 from coengage.graph.gather import omit_zeros, take_columns
 from coengage.graph.influence import compute_influence
 from coengage.graph.lists import repeat_weights
@@ -239,7 +240,7 @@ def fold_pairs(
         ignored_event_counts,
         event_count,
         checksum,
-        EventGains(event_offsets, event_pairs, times, np.log1p(ratios, out=ratios)),
+        EventGains(event_offsets, event_pairs, times, compute_log1p(ratios)),
         _compute_fingerprints(events, np.flatnonzero(is_future), row_offsets),
     )
 

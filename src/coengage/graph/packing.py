@@ -1,5 +1,6 @@
 """Byte formats of neighbor lists that are stored or sent between workers."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -87,7 +88,9 @@ def _write_operand(
         data[position], row_offsets[row + 1] = index_bits, position + 1 + size * count
         words = as_uint32(data[position + 1 + (size - MIN_ENTRY_BYTES) * count :])
         for entry in range(count):
-            code = min(int(np.float32(0.5) - logarithms[start + entry] * np.float32(codes_per_octave)), max_code)
+            code = min(
+                int(np.float32(0.5) - logarithms[start + entry] * np.float32(codes_per_octave / math.log(2))), max_code
+            )
             high_bits = code << 1 | time_steps[start + entry] if time_bits else code
             words[entry] = high_bits << index_bits | indexes[start + entry]
             if size > MIN_ENTRY_BYTES:
@@ -102,7 +105,7 @@ def pack_operand(lists: NeighborLists, time_steps: NDArray[np.uint8] | None = No
     _write_operand(
         Array.convert(int, lists.offsets),
         Array.convert(UInt32, lists.indexes),
-        Array.convert(Float32, np.log2(logarithms, out=logarithms)),
+        Array.convert(Float32, np.log(logarithms, out=logarithms)),
         Array.convert(UInt8, () if time_steps is None else time_steps),
         int(lists.indexes.max(initial=1)).bit_length(),
         Array(UInt8, data),

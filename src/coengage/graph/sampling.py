@@ -15,6 +15,7 @@ from coengage.core.rows import NeighborLists, Rows
 from coengage.events.checksum import get_initial_hash
 from coengage.graph.aggregation import Histories
 from coengage.graph.budgets import SamplingBudget
+from coengage.graph.float_math import compute_powers
 from coengage.graph.lists import get_entry_positions
 from coengage.graph.packing import pack_operand, round_weights
 from coengage.graph.products import References
@@ -299,7 +300,8 @@ def _sort_engagements(output: _Output) -> Engagements:
 def _convert_references(windows: WindowReferences) -> References:
     offsets, *columns = list_columns(windows)
     rows, weights, intervals, prior_weights = (column[: offsets[-1]] for column in columns)
-    repeat_weights = round_weights(weights * np.cbrt(intervals))  # The unbiased factor has too much variance.
+    # The unbiased factor, `intervals`, has too much variance.
+    repeat_weights = round_weights(weights * compute_powers(intervals, 1 / 3))
     return References(
         offsets, rows, round_weights(weights), repeat_weights=repeat_weights, prior_weights=round_weights(prior_weights)
     )

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.graph.aggregation import EventGains, Histories
+from coengage.graph.float_math import compute_exp2
 from coengage.graph.gather import take_elements
 from coengage.graph.influence import compute_trend_weights
 from coengage.graph.lists import repeat_weights
@@ -30,7 +31,7 @@ class TrendCounts(NamedTuple):
 def compute_trend_decay(ages_ms: NDArray[np.int64]) -> NDArray[np.float32]:
     """Return the decay factors by age and half-life."""
     exponents = ages_ms.astype(np.float32) * (-1 / np.array(TREND_HALF_LIVES_MS, np.float32)[:, None])
-    return np.exp2(np.maximum(exponents, -_MAX_HALF_LIFE_COUNT, out=exponents), out=exponents).T
+    return compute_exp2(np.maximum(exponents, -_MAX_HALF_LIFE_COUNT, out=exponents)).T
 
 
 @compile_entry

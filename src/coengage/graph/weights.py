@@ -8,10 +8,11 @@ from numpy.typing import NDArray
 from coengage.config.ranking import RankingConfig
 from coengage.core.rows import NeighborLists
 from coengage.graph.aggregation import Histories
+from coengage.graph.float_math import compute_exp2, compute_log1p, compute_powers
 from coengage.graph.gather import sum_by_index
 from coengage.graph.influence import compute_earned_influence
 from coengage.graph.lists import repeat_weights, sum_rows
-from coengage.graph.packing import SCORE_SHIFT
+from coengage.graph.packing import round_weights
 from coengage.graph.sorting import PREFETCH_DISTANCE, Integers, mark_run_starts
 from coengage.jit.arrays import prefetch_element
 from coengage.jit.casts import to_float32
@@ -81,7 +82,7 @@ def find_newest_time(times: NDArray[np.int64], ranking: RankingConfig) -> int:
 def compute_decay(times: NDArray[np.int64], newest_time: int, ranking: RankingConfig) -> NDArray[np.float32]:
     if ranking.half_life is None:
         return np.ones(len(times), np.float32)
-    return np.exp2(((times - newest_time) / (1000 * ranking.half_life)).clip(-40, 0), dtype=np.float32)
+    return compute_exp2(((times - newest_time).astype(np.float32) / (1000 * ranking.half_life)).clip(-40, 0))
 
 
 def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
@@ -92,8 +93,7 @@ def find_trusted_users(histories: Histories) -> NDArray[np.bool_]:
 def compute_popularity_terms(histories: Histories, decay: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each history entry's contribution to the popular list and to its cluster's top items."""
     user_factors = repeat_weights(raise_degrees(np.diff(histories.offsets), 0.5), histories.offsets)
-    terms = _HEAVIEST_TYPE_UNITS * histories.strengths
-    np.log1p(terms, out=terms)
+    terms = compute_log1p(_HEAVIEST_TYPE_UNITS * histories.strengths)
     terms *= user_factors
     terms *= decay
     return terms
@@ -189,9 +189,9 @@ def sharpen_edges(edges: NeighborLists, ranking: RankingConfig) -> NeighborLists
     """Return the final I-I weights: relative to the source's heaviest edge, to the power `edge_exponent`."""
     offsets = edges.offsets[mark_run_starts(edges.offsets)]  # Without the empty rows.
     heaviest_weights = repeat_weights(edges.weights[offsets[:-1]], offsets)
-    weights = (edges.weights / heaviest_weights) ** np.float32(ranking.edge_exponent)
-    weights.view(np.uint32)[:] &= 2**32 - 2**SCORE_SHIFT  # The precision of stored lists.
-    return edges._replace(weights=weights)
+    return edges._replace(
+        weights=round_weights(compute_powers(edges.weights / heaviest_weights, ranking.edge_exponent))
+    )
 
 
 def compute_proximity(ranking: RankingConfig) -> NDArray[np.float32]:
@@ -209,7 +209,7 @@ def compute_user_join_factor(degree: int) -> float:
 
 def compute_edge_levels(weights: NDArray[np.float32], log: LogSummary) -> NDArray[np.float32]:
     """A U-I edge's weight is this level of its summed event `weights`, times its recency and its item's factor."""
-    levels = np.log1p(np.divide(weights, np.float64(log.weight_unit), out=np.empty_like(weights)))
+    levels = compute_log1p(np.divide(weights, np.float64(log.weight_unit), out=np.empty_like(weights)))
     return np.maximum(levels, np.float32(_MIN_FACTOR), out=levels)
 
 

@@ -11,6 +11,7 @@ from coengage.core.ids import get_slots, hash_rows
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.core.slots import SLOT_BITS
 from coengage.graph.aggregation import EventFingerprints, Histories
+from coengage.graph.float_math import compute_log1p
 from coengage.index.formats import (
     CLUSTER_BITS,
     CLUSTER_MASK,
@@ -69,7 +70,7 @@ def encode_user_lists(
     fingerprints: EventFingerprints | None = None,
 ) -> Arrays:
     offsets, items, weights, times_ms, type_masks, *_ = histories
-    entries = create_history_entries(offsets, items, np.log1p(weights / weight_unit), times_ms, type_masks)
+    entries = create_history_entries(offsets, items, compute_log1p(weights / weight_unit), times_ms, type_masks)
     return name_tables(
         first_index,
         len(histories.offsets) - 1,
