@@ -56,7 +56,7 @@ Handshakes run in one thread: begun ones first, and then the newest. The `ssl` m
 
 **After a burst,** the interval between batches stayed at 16 ms, because half load lay inside the band of utilization in which its limit
 neither doubled nor halved. Halving it when the request rate had fallen was not enough, probably because the limit also overshoots while it grows. It now halves
-whenever the additional batches, at 0.5 ms each, would keep the utilization below 70%.
+whenever the additional batches, at 0.5 ms each, would keep the utilization below 70%. [Later](../../measurements/requests/default-serving-on-format-7.md#the-cause), longer intervals got higher thresholds.
 
 ## What remains
 

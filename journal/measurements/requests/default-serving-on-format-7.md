@@ -34,7 +34,7 @@ Three more alternating runs of 5 s on an AMD EPYC, with under 2 s of vCPU wait e
 
 - **The latency was no regression.** 100,000 requests/s put each process near 70% of a core, from which both commits doubled the batch interval up to 16 ms. The host's speed decided
   the side. Those intervals saved little: 4 to 7 times the batch size took 3 to 6 µs off a response. An interval now doubles only if that adds a third to the idle time:
-  from 70, 81 and 91% of a core.
+  from 70, 81 and 91% of a core. That rule has run only in a simulated test, and the engine's changes below were not timed in a cluster.
 - **The request process cost 2 to 7% more.** Both commits tuned the same values, and a plain request takes no hop. The engine alone was 3% slower, and the only function that grew by
   more than 1% of the profile was the writing of IDs, which now decodes them. We didn't isolate the remainder.
 
