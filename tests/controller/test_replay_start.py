@@ -8,24 +8,24 @@ from tests.controller.test_publication import cluster, start_servers, wait_for_v
 from tests.support.waiting import wait_until_async
 
 
-async def test_replay_of_a_pending_version_has_a_route_to_every_shard(cluster):  # noqa: F811
+async def test_replay_needs_no_peer_but_readiness_needs_a_route_to_every_shard(cluster):  # noqa: F811
     servers = fast, slow = await start_servers(cluster, ["fast", "slow"])
-    load_version, replay_routes = slow.host.load, []
+    load_version, has_replayed, final_routes = slow.host.load, asyncio.Event(), []
 
-    async def load_after_peer(version, *arguments):
-        async def is_peer_mapped():
-            reports = (await SnapshotReader(cluster.etcd, timeout=30).read_snapshot()).reports.values()
-            return any((state := report.load_states.get(version)) and state.phase != "loading" for report in reports)
-
-        await wait_until_async(is_peer_mapped, "the other shard's image")
+    async def load_after_peers_replay(version, *arguments):
+        await has_replayed.wait()
         await load_version(version, *arguments)
 
-    async def record_routes(version):
-        replay_routes.extend(fast.host.routes.get(version, ()))
+    async def record_replay(_):
+        has_replayed.set()
 
-    slow.host.load, fast.host.replay = load_after_peer, record_routes
+    async def record_routes(version):
+        final_routes.extend(fast.host.routes.get(version, ()))
+
+    slow.host.load = load_after_peers_replay
+    fast.host.replay, fast.host.wait_until_current = record_replay, record_routes
     await wait_for_version(servers, await cluster.publish_graph("second"))
-    assert [len(route.mapped) for route in replay_routes] == [1, 1]
+    assert len(final_routes[slow.host.shards[2]].mapped) == 1
 
 
 async def test_wait_for_a_slow_shard_does_not_prolong_an_earlier_load_error(cluster, monkeypatch):  # noqa: F811

@@ -46,6 +46,9 @@ class RecordingHost:
     async def replay(self, version):
         await self.replay_allowed.wait()
 
+    async def wait_until_current(self, version):
+        pass
+
     async def unload(self, version):
         del self.shards[version]
 

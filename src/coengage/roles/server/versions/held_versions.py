@@ -36,10 +36,13 @@ class VersionHost(Protocol):
     """The part of a server that answers from versions."""
 
     async def load(self, version: int, manifest: Manifest, shard: int, image_path: Path) -> None:
-        """Map the shard's image, without needing a peer. Peers may then read graph rows."""
+        """Map the shard's image, without needing a peer. Peers may then subscribe to its tables."""
 
     async def replay(self, version: int) -> None:
-        """Bring the live state up to date, and return when requests can be answered."""
+        """Apply the log to the live state, without needing a peer, and keep following it."""
+
+    async def wait_until_current(self, version: int) -> None:
+        """Return when the live state has the newest events, and the tables of all shards that have a route."""
 
     async def unload(self, version: int) -> None:
         """Release `version`, which may be partly loaded. Its live state remains for a later load of the same image."""
@@ -242,7 +245,7 @@ class HeldVersions:
             await self._serve_version(held, loaded)
 
     def _is_awaiting_shards(self, held: _HeldVersion) -> bool:
-        """Return whether `held` is pending, and has a shard that no server has mapped. A replay would skip it."""
+        """Return whether `held` is pending, and has a shard whose tables no server can send yet."""
         pending = self._snapshot.publication.pending
         peer_routes = (route for shard, route in enumerate(held.routes) if shard != held.load_state.shard)
         return bool(pending and pending.version == held.version) and not all(route.mapped for route in peer_routes)
@@ -251,13 +254,14 @@ class HeldVersions:
         try:
             await self._host.load(held.version, loaded.manifest, loaded.shard, loaded.image_path)
             self._set_load_state(held, replace(held.load_state, phase="mapped"))
+            await self._host.replay(held.version)
             while self._is_awaiting_shards(held):
                 # The wait must count neither toward an earlier attempt's error, nor as a slow load.
                 if held.load_state.error:
                     self._set_load_state(held, ShardLoadState(loaded.shard, "mapped"))
                 held.load_start_time = read_clock()
                 await asyncio.sleep(0.02)
-            await self._host.replay(held.version)
+            await self._host.wait_until_current(held.version)
             self._set_load_state(held, ShardLoadState(loaded.shard, "ready"))
             logger.info("version is ready", version=held.version, shard=loaded.shard)
             await asyncio.shield(loaded.restoration)

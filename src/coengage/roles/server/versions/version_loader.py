@@ -88,7 +88,7 @@ class VersionLoader:
         await self._request_processes.load_version(files)
 
     async def replay(self, version: int) -> None:
-        loaded, image_path = self.versions[version], self._image_paths[version]
+        image_path = self._image_paths[version]
         live, feed = self._live_files[image_path], self._feeds[image_path]
         live.subscription.start_replay()
         feed.resume(version)
@@ -96,7 +96,10 @@ class VersionLoader:
             self._feed_tasks[image_path] = self._tasks.create_task(live.subscription.run(feed.apply_chunk))
         await live.subscription.caught_up.wait()
         await self._request_processes.warm_version(version)
-        # Events arrived during the replay. A server that can't keep up with them still gets the new graph.
+
+    async def wait_until_current(self, version: int) -> None:
+        """A server that can't keep up with the events still gets the new graph."""
+        loaded, feed = self.versions[version], self._feeds[self._image_paths[version]]
         deadline = time.monotonic() + _CATCH_UP_TIMEOUT
         max_lag = self._config.pool_max_lag / 2
         while (
