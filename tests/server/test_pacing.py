@@ -6,7 +6,13 @@ import pytest
 
 from coengage.core.resources import read_core_count
 from coengage.jit.memory import HUGE_PAGE_SIZE, map_aligned_file
-from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE, BYTES_PER_CORE_SECOND, MIN_RATE_SHARE, Pacer
+from coengage.roles.server.runtime.pacing import (
+    BUSY_RESPONSE_RATE,
+    BYTES_PER_CORE_SECOND,
+    MIN_RATE_SHARE,
+    Pacer,
+    count_load_threads,
+)
 from coengage.roles.server.versions.allocator import MIN_RELEASE_BYTE_RATE, SharedFileAllocator
 from tests.support.clocks import use_virtual_time
 
@@ -46,20 +52,26 @@ async def measure_rate_share(pacer, seconds):
     return 0.001 * block_count / seconds
 
 
+@pytest.mark.parametrize(("is_busy", "is_serving"), [(False, True), (True, False)])
 @use_virtual_time
-async def test_idle_server_does_not_limit_its_downloads():
-    pacer, loop = await create_pacer(is_busy=False), asyncio.get_running_loop()
-    start_time = loop.time()
+async def test_server_that_is_idle_or_out_of_service_loads_at_full_speed(is_busy, is_serving):
+    pacer, loop = await create_pacer(is_busy), asyncio.get_running_loop()
+    pacer.is_serving, start_time = lambda: is_serving, loop.time()
     await pacer.wait_for_bytes(1 << 40)
     assert loop.time() == start_time
+    assert pacer.choose_thread_count() == count_load_threads(read_core_count(), 1, is_busy=False)
 
 
+@pytest.mark.parametrize("signal", ["log", "responses"])
 @use_virtual_time
-async def test_busy_server_limits_the_sum_of_its_downloads_and_backs_off_while_the_log_is_late():
-    pacer = await create_pacer(is_busy=True)
-    await measure_rate_share(pacer, 45)
+async def test_busy_server_limits_the_sum_of_its_downloads_and_backs_off_during_congestion(signal):
+    pacer, loop = await create_pacer(is_busy=True), asyncio.get_running_loop()
+    await measure_rate_share(pacer, 50)
     assert await measure_rate_share(pacer, 5) == pytest.approx(1, rel=0.01)
-    pacer.is_log_late = lambda: True
+    if signal == "log":
+        pacer.is_log_late = lambda: True
+    else:
+        pacer.count_delayed_responses = lambda: 0.02 * BUSY_RESPONSE_RATE * loop.time()
     await measure_rate_share(pacer, 2)
     assert await measure_rate_share(pacer, 10) == pytest.approx(MIN_RATE_SHARE, rel=0.01)
 

@@ -32,8 +32,13 @@ Servers now read the workers' [transfer ports](../build/build-transfers.md). 1 G
 Servers still copy from each other through the file service: a transfer port maps its files, so a disk error would end the server with SIGBUS.
 
 **Wrong guess.** With half the CPU per byte, we first just doubled the busy server's limit. The run above then showed that the old limit was already too high there.
-The rate now starts at 7.5 MB/s per core, grows by 0.6 each second up to 30, and halves every 0.25 s while the served version's log lag exceeds half of `pool_max_lag`.
-Its floor is 1.5, so that a lag with another cause can't stop a publication. Only a simulated clock has tested that rule. It finds the limit by reaching it, so it should still delay some requests.
+Later in that run, downloads at 85 MB/s flagged 45 to 98% of the responses, with a p99 of 200 to 600 ms, and added 0.2 of a core to the event loop.
+
+The rate now starts at 4.5 MB/s per core, and grows by 0.6 each second, up to 30. It halves every 0.25 s while the log lag exceeds half of `pool_max_lag`, or over 1% of
+the requests are shed or take 50 ms, and then grows five times slower for a minute. Its floor is 1.5, so that congestion with another cause can't stop a publication. Only a simulated
+clock has tested that rule. It finds the limit by reaching it, so it should still delay some requests. On such a network it gives up the aim of twice the disk's time.
+
+A server that had left service for a swap still counted as busy, because it forwards requests, and replayed on one of six cores for over 105 s. Now only a server with a served version can be busy.
 
 A prefetched file is no longer read a second time before a swap, because its copy into the image verifies it anyway. A busy server loads on a third of its cores, instead of a quarter. Neither was measured alone.
 

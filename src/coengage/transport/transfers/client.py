@@ -1,6 +1,7 @@
 """Single requests to the workers' transfer ports. They raise PeerError, and a cancellation aborts them."""
 
 import asyncio
+import os
 import socket
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -32,6 +33,7 @@ from coengage.transport.transfers.protocol import (
 Result = TypeVar("Result")
 
 _MAX_THREAD_COUNT = 4096
+_PACED_NICENESS = 10  # Per thread on Linux.
 
 
 @dataclass(eq=False)
@@ -69,9 +71,9 @@ def _send_request(connection: Connection, request: Request, chunks: Sequence[Buf
 class TransferClient:
     def __init__(self, config: Config, timeout: float = 10.0, *, is_paced: bool = False) -> None:
         """A request fails after `timeout` seconds without progress."""
-        self._is_paced = is_paced
+        self._is_paced, niceness = is_paced, _PACED_NICENESS if is_paced else 0
         self._transport, self._timeout = PeerTransport(config), timeout
-        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "transfer-client")
+        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "transfer-client", os.nice, (niceness,))
         self._idle_connections: dict[str, list[Connection]] = defaultdict(list)
 
     def close(self) -> None:

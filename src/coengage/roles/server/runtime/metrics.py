@@ -20,6 +20,7 @@ from coengage.retrieval.scenario_counts import SCENARIO_COLUMN_COUNT
 from coengage.roles.server.runtime.shared_memory import map_shared_file
 
 LATENCY_BOUNDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.05, 0.1, 0.25, 1.0)
+_DELAYED_SECONDS = 0.05
 INGEST_BOUNDS = (0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.25, 0.5, 0.75, 1.0, 2.5, 5.0, 7.5, 10.0)
 INGEST_ROW = -1  # It follows those of the request processes and of the main process.
 
@@ -61,6 +62,11 @@ class RequestMetrics(NamedTuple):
     latency_counts: list[int]  # Per bucket of LATENCY_BOUNDS, then the overflow bucket.
     latency_sum: float
     counters: dict[Counter, int]
+
+    def count_delayed_responses(self) -> int:
+        """Count the requests that were shed, or that took over _DELAYED_SECONDS in this server."""
+        slow_counts = self.latency_counts[LATENCY_BOUNDS.index(_DELAYED_SECONDS) + 1 :]
+        return sum(slow_counts) + self.counters[Counter.SHED_REQUESTS]
 
 
 @compile_entry

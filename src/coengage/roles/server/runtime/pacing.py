@@ -4,6 +4,7 @@ See journal/decisions/publication/publication-latency.md.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 
@@ -11,8 +12,11 @@ from coengage.core.resources import read_core_count
 
 BUSY_RESPONSE_RATE = 1000.0  # Per second. Below this rate, background work runs at full speed.
 BYTES_PER_CORE_SECOND = 30e6  # Of downloads, at most.
-# The share of that rate halves in each sample interval in which the log is late, and otherwise grows linearly.
-MIN_RATE_SHARE, _INITIAL_RATE_SHARE, _RATE_SHARE_STEP = 0.05, 0.25, 0.005
+# The share of that rate halves in each sample interval with congestion. Otherwise it grows by a step, which is the
+# smaller one for _CAUTION_SECONDS after congestion. See journal/decisions/publication/server-downloads.md.
+MIN_RATE_SHARE, _INITIAL_RATE_SHARE = 0.05, 0.15
+_RATE_SHARE_STEP, _CAUTIOUS_STEP, _CAUTION_SECONDS = 0.005, 0.001, 60.0
+_MAX_DELAYED_SHARE = 0.01  # Of the responses.
 _MAX_THREAD_COUNT = 16  # Half of the largest default executor, which other work needs too.
 _SAMPLE_INTERVAL = 0.25
 _BURST_SECONDS = 0.01
@@ -30,20 +34,24 @@ class Pacer:
         self._process_count = process_count
         self._read_time = read_time
         self._core_count = read_core_count()
-        self._response_count, self._sampled_at = count_responses(), self._read_time()
-        self._is_busy = self._was_log_late = False
-        self._due_time = self._adjusted_at = 0.0
+        self._response_count, self._delayed_count, self._sampled_at = count_responses(), 0, self._read_time()
+        self._is_busy = self._is_congested = False
+        self._due_time, self._adjusted_at, self._halved_at = 0.0, 0.0, -math.inf
         self._rate_share = _INITIAL_RATE_SHARE
-        self.is_log_late: Callable[[], bool] = lambda: False  # The first sign of a saturated network or event loop.
-        self.is_serving: Callable[[], bool] = lambda: True  # Otherwise its responses are only forwarded.
         self.paced_bytes = 0  # The sum over the calls of `wait_for_bytes` while the server was busy.
+        # The node sets these once their sources exist.
+        self.is_serving: Callable[[], bool] = lambda: True  # Otherwise the server only forwards and refuses.
+        self.is_log_late: Callable[[], bool] = lambda: False
+        self.count_delayed_responses: Callable[[], int] = lambda: 0
 
     def is_busy(self) -> bool:
         now = self._read_time()
         if now - self._sampled_at >= _SAMPLE_INTERVAL:
-            response_count = self._count_responses()
-            self._is_busy = response_count - self._response_count > BUSY_RESPONSE_RATE * (now - self._sampled_at)
-            self._response_count, self._sampled_at = response_count, now
+            response_count, delayed_count = self._count_responses(), self.count_delayed_responses()
+            new_count = response_count - self._response_count
+            self._is_busy = new_count > BUSY_RESPONSE_RATE * (now - self._sampled_at)
+            self._is_congested = delayed_count - self._delayed_count > _MAX_DELAYED_SHARE * new_count
+            self._response_count, self._delayed_count, self._sampled_at = response_count, delayed_count, now
         return self._is_busy and self.is_serving()
 
     def choose_thread_count(self) -> int:
@@ -58,9 +66,10 @@ class Pacer:
             await asyncio.sleep(self._due_time - now)
 
     def _adjust_rate(self, now: float) -> None:
-        """The lag rises and falls with each poll, so any late moment of an interval counts."""
-        self._was_log_late |= self.is_log_late()
-        if now - self._adjusted_at >= _SAMPLE_INTERVAL:
-            share = self._rate_share / 2 if self._was_log_late else self._rate_share + _RATE_SHARE_STEP
-            self._rate_share, self._adjusted_at = min(max(share, MIN_RATE_SHARE), 1), now
-            self._was_log_late = False
+        if self._is_congested or self.is_log_late():
+            if now - self._halved_at >= _SAMPLE_INTERVAL:
+                self._rate_share = max(self._rate_share / 2, MIN_RATE_SHARE)
+                self._adjusted_at = self._halved_at = now
+        elif now - self._adjusted_at >= _SAMPLE_INTERVAL:
+            step = _CAUTIOUS_STEP if now - self._halved_at < _CAUTION_SECONDS else _RATE_SHARE_STEP
+            self._rate_share, self._adjusted_at = min(self._rate_share + step, 1), now
