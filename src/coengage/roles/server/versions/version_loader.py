@@ -29,7 +29,7 @@ from coengage.roles.server.versions.loaded_version import (
 )
 from coengage.roles.server.versions.routes import ShardRoute
 
-_CATCH_UP_TIMEOUT = 30.0
+_CATCH_UP_TIMEOUT, _PACED_CATCH_UP_TIMEOUT = 30.0, 240.0
 
 
 class _LiveFiles(NamedTuple):
@@ -98,13 +98,16 @@ class VersionLoader:
         await self._request_processes.warm_version(version)
 
     async def wait_until_current(self, version: int) -> None:
-        """A server that can't keep up with the events still gets the new graph."""
-        loaded, feed = self.versions[version], self._feeds[self._image_paths[version]]
-        deadline = time.monotonic() + _CATCH_UP_TIMEOUT
-        max_lag = self._config.pool_max_lag / 2
-        while (
-            loaded.get_log_lag() > max_lag or feed.exchange.has_late_stream(max_lag)
-        ) and time.monotonic() < deadline:
+        """A server that can't keep up still gets the new graph. The timeout restarts while paced tables arrive."""
+        loaded, feed, pacer = self.versions[version], self._feeds[self._image_paths[version]], self._resources.pacer
+        start_time = progress_time = time.monotonic()
+        max_lag, paced_bytes = self._config.pool_max_lag / 2, pacer.paced_bytes
+        while loaded.get_log_lag() > max_lag or feed.exchange.has_late_stream(max_lag):
+            now = time.monotonic()
+            if pacer.paced_bytes != paced_bytes:
+                progress_time, paced_bytes = now, pacer.paced_bytes
+            if now - progress_time > _CATCH_UP_TIMEOUT or now - start_time > _PACED_CATCH_UP_TIMEOUT:
+                return
             await asyncio.sleep(0.02)
 
     async def unload(self, version: int) -> None:
