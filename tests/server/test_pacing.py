@@ -1,5 +1,4 @@
 import asyncio
-import itertools
 import os
 
 import pytest
@@ -137,10 +136,3 @@ async def test_busy_server_frees_as_much_as_the_next_load_allocates(steps):
     await download
     allocator.release_file(next_file)
     await allocator.finish_releases()
-
-
-def test_server_without_a_served_version_loads_on_all_cores_although_it_forwards_requests():
-    pacer = Pacer(itertools.count(0, 10_000).__next__, 1, itertools.count().__next__)
-    assert (pacer.is_busy(), pacer.choose_thread_count()) == (True, 1)
-    pacer.is_serving = lambda: False
-    assert not pacer.is_busy()

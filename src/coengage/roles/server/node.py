@@ -118,7 +118,6 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)
         resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, live_tables, session, tasks)
         host = VersionLoader(config.serving, pool, tailer, resources, allocator, memory)
-        pacer.is_serving = lambda: serving_state.read().version > 0
         pacer.count_delayed_responses = lambda: metrics.read_totals().count_delayed_responses()
         pacer.is_log_late = lambda: host.is_log_late(serving_state.read().version)
         pacer.is_serving = lambda: serving_state.read().version in host.versions
