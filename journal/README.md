@@ -104,6 +104,7 @@ and link its successor from its first paragraph.
 
 - [Backups that restore, and restores that resume](decisions/log/backups.md)
 - [A stalled write after a deletion](decisions/log/late-writes.md)
+- [Hedged polls, and decoding ahead](decisions/log/hedged-tail.md)
 - [Importing on workers](decisions/log/import-on-workers.md)
 - [The log's archive](decisions/log/log-archive.md)
 - [The CPU cost of commits and polls](decisions/log/log-commit-cost.md)
