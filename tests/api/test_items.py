@@ -115,7 +115,8 @@ def test_build_puts_attributes_into_the_version_and_releases_unused_names(cluste
     with pytest.raises(InvalidInputError, match="differ only in case"):
         client.upsert_items({"item_id": "ball", "colour": "red"})
     client.build()
-    assert list(cluster.data_directory.rglob("attribute-cells/*"))
+    build_id = client.get_status()["build"]["build_id"]  # Older builds' directories vanish during a search.
+    assert list(cluster.data_directory.glob(f"worker-*/files/{build_id}/attribute-cells/*"))
     assert set(client.recommend("unknown", filter={"shape": "round"}).items) == {"sku-1-1", "ball"}
     client.upsert_items({"item_id": "ball", "colour": "red"})
     wait_until(lambda: client.recommend("unknown", filter={"colour": "red"}).items == ["ball"], "the upsert")

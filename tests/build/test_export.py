@@ -1,5 +1,9 @@
+import tarfile
+from pathlib import Path
+
 import duckdb
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
@@ -7,6 +11,7 @@ from coengage.build.export import GraphExport, add_omitted_files
 from coengage.build.local_build import build_locally
 from coengage.cli.export import TABLES
 from coengage.config import Config, parse_config
+from coengage.core.manifest import Manifest
 from coengage.model.encoder import NeighborEncoder
 from tests.support.graph_reference import create_topic_events
 
@@ -83,3 +88,15 @@ def test_embeddings_have_unit_length_and_codes_have_levels(database):
     np.testing.assert_allclose(np.linalg.norm(vectors, axis=1), 1, atol=0.01)
     codes = query_rows(database, "SELECT DISTINCT code FROM codes")
     assert len(codes) == len(query_rows(database, "SELECT DISTINCT first_level, second_level FROM codes")) > 1
+
+
+def test_version_of_release_0_5_1_gives_the_tables_of_that_release(tmp_path):
+    """`journal/experiments/write_export_fixture.py` wrote the archive."""
+    with tarfile.open(Path(__file__).with_name("export_0_5_1.tar.xz")) as archive:
+        archive.extractall(tmp_path)
+    manifest = Manifest.model_validate_json((tmp_path / "manifest.json").read_bytes())
+    export = GraphExport(complete_manifest(manifest, tmp_path), tmp_path, record_neighbor_count=5)
+    (output_directory := tmp_path / "output").mkdir()
+    for table in TABLES:
+        export.write_partition(table, 0, output_directory)
+        assert pq.read_table(output_directory / table) == pq.read_table(tmp_path / table)
