@@ -34,6 +34,7 @@ and link its successor from its first paragraph.
 - [The pruned product](decisions/build/pruned-product.md)
 - [The workers' transfers](decisions/build/build-transfers.md)
 - [The workers' disk writes](decisions/build/worker-writes.md)
+- [Idle workers in a build of 150M nodes](decisions/build/stage-scheduling.md)
 - [One copy of intermediate files](decisions/build/single-copies.md)
 - [A worker's cache of operand rows](decisions/build/row-cache.md)
 

@@ -55,3 +55,8 @@ by 71 with the first change, and by 66 with both (56 in a second run). In `aggre
 
 **Still open.** An unmerged segment's slots are decoded whole, and a task holds all codebooks. The retained memory at 1 GiB or more was not measured.
 tests/log/test_cut_memory.py has an expected failure for the segment, and tests/build/test_worker_allocator.py tests the allocator.
+
+**At the reference load.** `benchmarks.build_memory` gives each stage as many events as a task may hold with the default of 2 GiB. The peaks, in one run:
+`index` 87%, `merge` 78%, `aggregate` 60%, `sample` 54%, the ID table of 7.8M UUIDs 50%, `item-edges` 39%, and all others at most 20%. `train` had a
+small graph's records there. `encode` had been one task per slot, and is now one per partition. A worker's tasks share one copy of the codebooks and
+of the default encoder. The unmerged segment remains: its block has one checksum, so it must be fetched whole.

@@ -26,3 +26,14 @@ evicted, because reads are uniform over the stage. A table is freed with its sta
 
 The cache is anonymous memory, unlike the broadcast's page cache. So workers that share a machine divide it by their threads, and the
 limit leaves all of `task_memory` to the tasks.
+
+## Measured
+
+MB sent in `benchmarks.build_network`, with 16 workers and 1M nodes, in one run each. The earlier run is [that of the threaded transfers](build-transfers.md),
+without a broadcast. The cache was not measured by itself: the earlier `pagerank` also computed the items' user neighbors, a third of its reads, and copied its outputs.
+More workers gain less, and so does a larger graph, whose popular rows have a smaller share.
+
+| | `item-edges` | `user-edges` | `pagerank` and `lists` | All stages |
+| --- | --: | --: | --: | --: |
+| Before | 3,978 | 1,412 | 4,524 | 12,897 |
+| The cache and [single copies](single-copies.md), in a build with one slow link | 1,715 | 867 | 1,814 | 7,213; 6,300 to 6,700 without a fault |

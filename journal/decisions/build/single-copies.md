@@ -33,3 +33,28 @@ the reports and their replies until `item-edges` ends takes less space than the 
   [is no evidence](worker-faults.md#what-failed), because a saturated network always has a slowest link.
 - A slow or unreadable holder writes two copies for the rest of the build. At most one worker in eight is treated so.
 - A partition's task goes to the worker that ran its last one, where its only copies are.
+
+Narrower columns in the shuffles then gave **130 bytes**, of which 87 exist at once. With 16 events per node it is about 210, because most files follow the nodes.
+Three builds of 1M nodes on 4 workers (`experiments/disk_use.py`, one run) peak at 6.3 GB, against 9.4 in an earlier release, and keep 3.4 GB between builds.
+
+## Faults
+
+`benchmarks.build_network`: 1M nodes, and 16 workers with links of 7 to 17 MB/s. Other work loaded the machine, and that decides more than any fault:
+faultless builds took 69, 78, 77 and 78 s at load averages of 50 to 72, and 90 and 122 s at 87 and 107. Each figure is one run, with its load average.
+
+| Fault | From | Repeated stages | Seconds, before a slow holder stayed quarantined | Seconds |
+| --- | --- | --- | --- | --- |
+| A link at a tenth of its rate | `index` | 1 | 83 (61) | 114 (94) |
+| The same | `item-edges` | 3 | 85 (61) | 112 (82) |
+| The same | `pagerank` | 1 | 83 (59) | 73 (57) |
+| A worker that runs a tenth of the time | `index` | 0 or 1 | 74 (50) | 78 (51) |
+| The same | `item-edges` | 1 or 2 | 104 (91) | 122 (93) |
+| Paused | `item-edges` | 3 | 77 (39) | 91 (73) |
+| Paused, or in the last column killed | `encode` | 2 | 71 (30) | 124 (122) |
+| Killed | `pagerank` | 1 | 77 (24) | |
+
+No build restarted, and no task failed. A repeated stage took about 0.4 to 2 s. At similar loads a lost worker added at most 20%, within the target of 50%.
+**The target of 15% for a slow worker is not shown:** only two runs of the last column had a comparable load, and they added nothing.
+
+**What failed.** At first a slow holder only lost its files. Its short tasks were timely, so the quarantine took it late and released it again, and it kept
+receiving copies: 20 to 23% over the faultless build between those runs. At a load average of 146, one faultless build repeated a stage needlessly.

@@ -245,3 +245,16 @@ It needs a new run on separate machines.
 
 **The target of 80 machines is missed: the plan has 107.** Servers fell from 87 with 3 replicas to 44 with 4. But the limit of 10 TB of writes a day now needs 56 workers
 instead of 36. Without that limit, 26 suffice, and the plan has 81 machines.
+
+## Single copies and the row cache
+
+The plan has 80 machines: 29 workers, which write 138 bytes per event, instead of 56 with 310. The build now
+[writes less](../build/single-copies.md), and the 310 were also too high, for two reasons:
+
+- The run with 1,024 partitions counted `split`, whose 19 bytes per event a steady-state build writes only for its new events.
+- The logarithm grew without bound, although a partition reports an item at most once per event. The term is now `x / (x + 10)`, also a guess.
+
+The bytes on the network now follow the written bytes and the [row cache](../build/row-cache.md). The earlier releases' runs still give the CPU time per byte
+and the parallel time, from their own measured task time and bytes. Task times come from a busy machine, so they are too high.
+
+**Prediction for 150M nodes on 48 workers, before the run:** 170 s of stages, 850 GB and 15,800 CPU-s.
