@@ -129,7 +129,7 @@ async def test_only_the_server_that_lacks_memory_leaves_service(cluster, start_s
 
 
 async def test_version_beyond_the_whole_graph_memory_is_rejected_with_both_sizes(cluster):
-    server = cluster.start_server("a", graph_bytes=20 << 20)
-    with pytest.raises(BuildError, match=r"the version needs 4\d MiB, .* leaves 20 for graphs"):
+    server = cluster.start_server("a", graph_bytes=2 << 20)
+    with pytest.raises(BuildError, match=r"the version needs \d+ MiB, .* leaves 2 for graphs"):
         await cluster.publish_graph("first", shard_count=1)
     assert not server.host.files

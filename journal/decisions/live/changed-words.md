@@ -33,7 +33,37 @@ A swap needs no message: a displaced server leaves the routes 5 s before it unlo
 
 ## Measurements
 
-`benchmarks.live_tables` has the tables of 2.9B nodes in 10 shards, and one shard with a single stripe.
+All ran on a machine whose other work kept the load between 40 and 130, so the times are CPU times, and high. Each is one run.
+
+`benchmarks.live_tables` has the tables of 2.9B nodes and 45M active users, without a network or the users' kernels. Its shard has one stripe, the fewest.
+
+| Cores and bytes of one server | 5M events/s, 10 shards | 463,000 events/s, 20 shards |
+| --- | --: | --: |
+| Own events: pool; item queues; counts; sums | 0.14; 0.11; 0.08; 0.10 | 0.04 together |
+| Collecting and encoding frames | 0.04 | 0.02 |
+| Applying the other shards' frames | 0.30 | 0.52 |
+| Before: applying all events, at 542 and 274 ns on a quiet machine | 2.7 | 0.13 |
+| Received MB/s: pool; the rest | 57; 10 | 6; 34 |
+| Before: 32 bytes per event | 144 | 14 |
+| A snapshot: MB, of which the pool; the sender's and the receiver's seconds | 78, 49; 0.2, 0.3 | 39, 18; 0.2, 0.5 |
+
+**At the reference rate, a server pays more than before:** an event changes about six words, and a part's sum reads all shards' parts. The benchmark overstates that sum, because every shard
+has the same items. With different cold items it took 0.44 cores. The limit for a stored word is one overlapped cache miss, about 10 ns. Stores take about 35, and translating keys as much again.
+With all 900M users active, queues overflow, and the pool alone took 78 to 84 MB/s, and 231 MB in a snapshot.
+
+Deleting 161,000 of globo's users took 0.7 CPU-s instead of 2.1, and 1.5 instead of 11.4 summed over 8 shards. The declared tables of the reference graph in 20 shards fell from 13.2 to under 4.8 GiB.
+With 1.7M items in 2 shards, they rose by 17 MiB.
+
+| Recall@20 / recall@200, `benchmarks.sharded_recall` | Before, at 983d3147 | 1 shard | 8 shards | 1 shard, parts for a third of the items |
+| --- | --- | --- | --- | --- |
+| deskdrop | 81.39 / 87.78 | 81.39 / 87.80 | 81.39 / 87.80 | |
+| globo | 69.36 / 89.60 | 69.26 / 89.62 | 69.26 / 89.62 | 69.27 / 89.61 |
+| kuairand | 19.11 / 57.98 | 19.09 / 58.00 | 19.08 / 58.00 | 18.75 / 57.49 |
+| rees46 | 48.06 / 70.53 | 48.01 / 70.55 | 48.01 / 70.55 | 48.00 / 70.54 |
+
+The last column imitates a catalog of millions of items. It costs 1.8% on kuairand, where nearly all items have live events. These logs are too slow to reach the limit on bytes.
+
+Two fault campaigns at a79cb27b had no violation: 12 faults of servers (seed 101, 104,107 operations), and 8 during swaps of 8 servers (seed 13, 94,749 operations, no case of `shard_isolation`).
 
 ## Options and wrong guesses
 
@@ -49,6 +79,7 @@ A swap needs no message: a displaced server leaves the routes 5 s before it unlo
 - **A limit of 80 MB/s** met the target of 100, but the small separate machines saturate near 85 MB/s beside requests, and then all their streams are late.
 - **The fault test found deleted users' items without the flag,** in 4 responses within 0.1 s after a shard's restart. Readers cache the trending list for that long, and only the
   deleted rebuild had expired it. Now every deletion and snapshot does.
+- **Refilling the leaders after every sum** read 32,768 counters whenever a leader lost a shared row. Only deletions refill now, which took the sums of a shard's own events from 0.19 to 0.013 cores.
 - A 64-bit multiplicative hash crashed a kernel: numba declares signed products free of overflow, so LLVM removed the mask.
 
 ## Known issues
@@ -64,5 +95,5 @@ A swap needs no message: a displaced server leaves the routes 5 s before it unlo
 ## Limits
 
 - A receiver's bytes and CPU still grow with the rate of pool words: 12 bytes per event, and more when queues overflow.
-- A source that goes silent leaves a gap as long as the pool's snapshot. At the reference size, that exceeds `pool_max_lag` for a part of a second on that source's subscribers.
+- A source that goes silent leaves a gap as long as the pool's snapshot. At the reference size, that may exceed `pool_max_lag` on its subscribers. This was not measured.
 - The pool's overflow blocks are allocated on first use, so they are bounded but not part of the declared tables.

@@ -10,7 +10,7 @@ import numpy as np
 
 from coengage.index.formats import COUNT_HALF_LIVES, NO_INDEX
 from coengage.index.strengths import LEVELS_PER_OCTAVE, UNIT_LEVEL
-from coengage.jit.arrays import as_int32, define_cast, prefetch_element
+from coengage.jit.arrays import as_int32, define_cast, fill_array, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.quarter_vectors import load_quarter
 from coengage.jit.types import Array, Int32, Struct, UInt32, get_field_offset
@@ -142,8 +142,16 @@ def _replace_part(parts: CounterParts, shard: int, record: Array[CounterPart]) -
     _merge_parts(parts, key)
 
 
+@compile_inline
+def _finish_merges(parts: CounterParts, has_removals: bool) -> None:
+    """A refill reads all counters of a bucket. A leader that has only lost a shared row is left to later events."""
+    if has_removals:
+        refill_leaders(parts.counters, parts.items)
+    fill_array(parts.counters.needs_refill, 0)
+
+
 @compile_entry
-def merge_own_rows(parts: CounterParts) -> None:
+def merge_own_rows(parts: CounterParts, has_removals: bool) -> None:
     """Readers see the results of `add_counts` and `subtract_counts` only after this."""
     rows, record, count = parts.merge_buffer, parts.merged_part, 1
     while count != 0:
@@ -163,7 +171,7 @@ def merge_own_rows(parts: CounterParts) -> None:
                 _get_log_counts(record)[scale] = encode_count(parts.counters, scale, own.reference_time, octaves)
             _replace_part(parts, parts.shard, record)
             mark_changed(parts.unsent_rows, rows[number])
-    refill_leaders(parts.counters, parts.items)
+    _finish_merges(parts, has_removals)
 
 
 @compile_inline
@@ -232,7 +240,12 @@ def subtract_counts(parts: CounterParts, removals: Array[Activity], keys: Array[
 
 @compile_entry
 def store_parts(
-    parts: CounterParts, shard: int, records: Array[CounterPart], generation: int, epoch_difference: int
+    parts: CounterParts,
+    shard: int,
+    records: Array[CounterPart],
+    generation: int,
+    epoch_difference: int,
+    has_removals: bool,
 ) -> None:
     """Store parts of another shard. `epoch_difference` is that of their counts minus this server's, in seconds."""
     for number in range(len(records)):
@@ -253,4 +266,4 @@ def store_parts(
                 continue
         record.generation = generation if record.generation != 0 else 0
         _replace_part(parts, shard, records[number:])
-    refill_leaders(parts.counters, parts.items)
+    _finish_merges(parts, has_removals)

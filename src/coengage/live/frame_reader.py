@@ -88,21 +88,29 @@ class FrameReader:
         parts = np.frombuffer(section.values, np.uint8).copy().view(get_dtype(CounterPart))
         self._import_keys(section, parts["key"], np.ones(len(parts), np.bool_))
         parts["first_time"] = (parts["first_time"] + np.int64(clock_difference)).clip(0)
-        self._replace_parts(parts, generation, epoch + clock_difference - self._live.clock.epoch)
-        if section.has_removals:
-            self._tables.expire_trending()
+        self._replace_parts(parts, generation, epoch + clock_difference - self._live.clock.epoch, section.has_removals)
 
-    def _replace_parts(self, parts: NDArray[np.void], generation: int, epoch_difference: int) -> None:
-        store_parts(self._tables.counter_parts, self.shard, Array(CounterPart, parts), generation, epoch_difference)
+    def _replace_parts(
+        self, parts: NDArray[np.void], generation: int, epoch_difference: int, has_removals: bool
+    ) -> None:
+        store_parts(
+            self._tables.counter_parts,
+            self.shard,
+            Array(CounterPart, parts),
+            generation,
+            epoch_difference,
+            has_removals,
+        )
         self._tables.update_orphans(parts["key"][parts["generation"] == 0])
+        if has_removals:
+            self._tables.expire_trending()
 
     def _clear_earlier_parts(self) -> None:
         parts, items = self._tables.counter_parts, self._live.items
         stored = parts.parts.values[self.shard :: parts.shard_count][: items.known_count + items.totals.new_count]
         earlier_parts = stored[(stored["generation"] != 0) & (stored["generation"] < self.generation)]
         earlier_parts["generation"] = 0
-        self._replace_parts(earlier_parts, self.generation, 0)
-        self._tables.expire_trending()
+        self._replace_parts(earlier_parts, self.generation, 0, True)
 
     def _store_removed_words(self, section: Section, generation: int) -> None:
         words = np.frombuffer(section.values, np.int64)

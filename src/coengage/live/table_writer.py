@@ -64,7 +64,7 @@ class TableWriter:
 
     def merge_counters(self) -> None:
         """Show the counts of the events so far to readers and frames. One call after a backlog sums each item once."""
-        merge_own_rows(self.counter_parts)
+        merge_own_rows(self.counter_parts, False)
 
     def apply_deletions(self, users: UserWriter, deletions: pa.Table) -> None:
         """Apply `deletions` in DELETION_SCHEMA before any later event."""
@@ -98,8 +98,9 @@ class TableWriter:
         remove_pool_entries(self.pool, removals)
         remove_queue_entries(self.queues, removals, keys)
         count_item_users(self.removed_items, removals, keys)
-        subtract_counts(self.counter_parts, removals, keys)
         self.merge_counters()
+        subtract_counts(self.counter_parts, removals, keys)
+        merge_own_rows(self.counter_parts, True)
         self.update_orphans(item_keys)
         self.expire_trending()
         if self.shard.manifest.shard_count > 1:
