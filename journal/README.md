@@ -115,6 +115,7 @@ and link its successor from its first paragraph.
 - [Retracting events](decisions/log/retractions.md)
 - [Deleting users](decisions/log/user-deletion.md)
 - [The order of writes](decisions/log/write-order.md)
+- [The write path, from the body to the acknowledgement](decisions/log/ingest-process.md)
 
 ### Storage
 
