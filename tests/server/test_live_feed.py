@@ -198,3 +198,16 @@ async def test_every_event_counts_once_although_stripes_repeat_a_range_of_offset
     await receiver.wait_for_streams(4)
     for server in (sender, receiver):
         assert server.loaded.local_shard.live.counters.items.values["user_count"].sum() == 40 * len(offsets)
+
+
+async def test_large_read_counts_as_applied_only_with_its_events_although_the_next_one_may_start(cluster, monkeypatch):
+    server, users = await cluster.start_server(1), SECOND_SHARD_USERS[:60]
+    await server.apply_log([], 1)
+    monkeypatch.setattr(live_feed, "_MAX_STEP_EVENTS", 30)
+    applied_at = server.loaded.applied_at[0]
+    async with server.feed._user_lock:
+        await server.apply_log([create_chunk(["seed"], 2, users)], 2)
+        await asyncio.sleep(0.05)
+        assert server.loaded.applied_at[0] == applied_at
+    await wait_until_async(lambda: asyncio.sleep(0, server.loaded.applied_at[0] > applied_at), "the applied read")
+    assert server.recommend(users[-1], sources=U2I2I)["items"]

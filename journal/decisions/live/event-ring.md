@@ -19,5 +19,58 @@ After a rollback, the rolled-back events could fill it, and later ones were neit
 A reader copies a block and then checks its position against the ring's bound, so a paused process never returns overwritten events.
 Each block has the position of its list's first block, which makes the flag one comparison.
 
-A chunk passes three steps. Threads find the items for ranges of rows, while the previous chunk is still written. One thread gives new items their keys,
-so that keys don't depend on timing. Then each thread scans one byte per row, and applies its partitions' rows. Activities stay in row order.
+A chunk of up to 65,536 events passes four steps, and different chunks are in different steps. Threads find the items for ranges of rows. One thread gives
+new items their keys, so that keys don't depend on timing. Each thread then scans one byte per row, and applies its partitions' rows. Last, three threads write
+the pool, the item queues and the counters.
+
+## Where the time goes
+
+`benchmarks.live_writer`: 20M items, 2M users with 128 items each, and 3.7M skewed events per simulated hour. One run on a quiet machine with 32 AMD EPYC vCPUs,
+in the second hour, without overlap between the steps.
+
+| Step, in wall ns per event | 1 thread | 6 threads |
+| --- | --: | --: |
+| Find the items | 186 | 84 |
+| Give new items their keys | 10 | 10 |
+| Users | 634 | 246 |
+| Tables | 270 | 170 |
+| Merge the counters | 79 | 89 |
+| **CPU of all threads** | **1,179** | **1,459** |
+
+An event touches about 40 cache lines in 15 pages (counted from the layout), and 16 overlapping misses of 100 ns would take 250 ns. On a busy Intel machine,
+prefetch instructions had 52% of the user kernel's samples, because they wait for address translation. The divisions for ring offsets had 1%.
+
+| Change, on that busy machine | Users' step, ns per event |
+| --- | --- |
+| Huge pages as the rings fill, together with prefetches of long blocks | From 2,165 to 1,278 of wall time, one run each under different loads. CPU of all steps fell from 2,216 to 1,559. |
+| Prefetches in short loops of their own | 1,354 to 1,355, and 1,433 to 1,284: within the noise |
+
+With a ring of 384 MiB, the live state took 634, 758, 772 and 773 MiB after each of four hours, and private memory stayed at 559. The ring wrapped in the second.
+An event takes about 44 bytes at 2 to 4 events per user. The former arena's record had 20 bytes, and this one has 24.
+
+`benchmarks.live_load` on the quiet machine: 2 shards of 2 replicas, 4M users, untuned, beside 20,000 requests/s. Each line is one run.
+
+| Events/s | Seconds | Flagged | Acknowledgement p99, ms | Cores of the four main processes |
+| --- | --: | --: | --: | --: |
+| 1.5M | 20 | 1.1% | 386 | 6.5 |
+| 2.2M, directly afterwards | 20 | 92% | 785 | 8.8 |
+| 3.0M | 20 | 93% | 305 | 9.3 |
+| 2.4M in a closed loop, which is below the log's limit | 8 | Until 3 s after its end | 534 | 8.5 |
+
+A restart on 6 cores took 6.9 s without events, and 19.9 s more with 39.6M: **2.0M events/s.**
+
+## What stands in the way
+
+**The aims of 3M events/s are missed,** for the cluster and for the replay. Wrong guess: that threads for the users' step would suffice.
+A server stayed near 1M events/s on 2.3 cores, while half of the machine was idle. So the limit is a serial path, not CPU.
+
+- A log read was fetched, decoded, applied, merged and sent before the next began. On the busy machine, the parts outside the four steps took about a quarter of
+  the time. A large read's last steps now overlap the next read. **That change is not measured.**
+- The tables, the counters' merge, the collection of frames and other shards' frames share one lock. The first two alone take 260 ns per own event, and 3M events/s in
+  2 shards allow 667. A cluster queue's write also grows with its active users. Splitting the pool's writes by cluster needs change bitmaps whose words no two threads share.
+- Each step waits for its slowest thread. Under a load average of 100, steps took ten times as long.
+
+Not measured: 10 shards at 5M events/s, runs of 5 minutes, and 2.2B items. The page index of changed attributes still takes a page of memory for a change of an untouched
+range of items, up to a quarter of a byte per item and attribute.
+
+One fault campaign (`--config small_memory`, 9 faults of servers, with a wrap) had no violation. Its flood now comes from one user per 8 batches, because new items' IDs no longer count as events.

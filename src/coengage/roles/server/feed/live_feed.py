@@ -20,7 +20,7 @@ from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 Result = TypeVar("Result")
 
-_MAX_PENDING_CHUNKS = 4  # They are in different steps of an EventWrite.
+_MAX_PENDING_CHUNKS = 6  # They are in different steps of an EventWrite.
 _MAX_STEP_EVENTS = 1 << 16  # So that the steps of one large log read overlap too.
 _MAX_INLINE_EVENTS = 1000  # Under 1 ms of work. For less, the switch to a thread is a large part of the cost.
 
@@ -38,6 +38,7 @@ class LiveFeed:
         self.fill_monitor = self._writer.fill_monitor
         # An event that the previous log read missed was acknowledged after it, whatever its writer's clock said.
         self._previous_read_ms = 0
+        self._read_event_count = 0  # Of the current log read.
         self._pending: deque[asyncio.Task[None]] = deque()
         # They are fair, which keeps the order.
         self._prepare_lock, self._user_lock, self._write_lock = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
@@ -86,6 +87,7 @@ class LiveFeed:
         if chunk.deletions.num_rows:
             await self._wait_for_pending_chunks(0)
             await self._write(lambda: self._writer.apply_deletions(chunk.deletions))
+        self._read_event_count += chunk.events.num_rows
         for start in range(0, chunk.events.num_rows, _MAX_STEP_EVENTS):
             events = chunk.events.slice(start, _MAX_STEP_EVENTS)
             if events.num_rows > _MAX_INLINE_EVENTS or self._pending:
@@ -93,9 +95,13 @@ class LiveFeed:
             else:
                 await self._apply_events(events, is_inline=True)
         if chunk.read_at is not None:
-            await self._wait_for_pending_chunks(0)
-            self._is_obsolete = chunk.is_obsolete
-            await self._finish_read(chunk.offset, chunk.read_at)
+            is_large, self._read_event_count = self._read_event_count > _MAX_STEP_EVENTS, 0
+            finish = functools.partial(self._finish_read, chunk, chunk.read_at, [*self._pending])
+            if is_large and self._loaded.is_replayed():  # The next read is fetched and prepared meanwhile.
+                await self._apply_in_background(finish)
+            else:
+                await finish()
+                await self._wait_for_pending_chunks(0)
 
     async def close(self) -> None:
         self.pause()
@@ -103,9 +109,11 @@ class LiveFeed:
         await self.exchange.close()
         self._pending.clear()
 
-    async def _finish_read(self, offset: int, read_at: float) -> None:
+    async def _finish_read(self, chunk: LogChunk, read_at: float, earlier_tasks: list[asyncio.Task[None]]) -> None:
+        await asyncio.gather(*earlier_tasks)
+        self._is_obsolete = chunk.is_obsolete
         self._writer.set_clock(self._clock.get_time_ms())
-        await self.exchange.finish_read(offset, read_at)
+        await self.exchange.finish_read(chunk.offset, read_at)
         # An obsolete version counts as lagging, so that its reads go to other servers or get the flag.
         self._loaded.set_applied_time(max(read_at - 2 * self._loaded.max_lag, 1e-9) if self._is_obsolete else read_at)
         self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - read_at))
