@@ -1,5 +1,6 @@
 """`send_events` against a server that validates as a cluster does, behind a proxy's body limit."""
 
+import asyncio
 from types import SimpleNamespace
 
 import msgspec
@@ -75,3 +76,20 @@ async def test_type_map_is_the_same_for_every_input(server):
     for events in (records, pa.Table.from_pylist(records)):
         await server.client.send_events(events, event_type_map={"Click": "like", "Like": "click"})
     assert server.saved_events[0] == server.saved_events[1]
+
+
+async def test_item_import_outlasts_refusals_beyond_the_timeout_of_a_call():
+    async def handle_request(request):
+        if request.path == "/v1/items" and not is_available.is_set():
+            asyncio.get_running_loop().call_later(1.2, is_available.set)
+            await request.read()
+            return web.json_response({"detail": "not confirmed"}, status=503)
+        return web.json_response({"time_ms": 1, "accepted": 10_000, "offset": 1})
+
+    is_available = asyncio.Event()
+    items = pa.table({"item_id": list(map(str, range(10_000))), "color": ["red"] * 10_000})
+    async with (
+        RawTestServer(handle_request, host="127.0.0.1") as http_server,
+        AsyncClient(f"http://127.0.0.1:{http_server.port}", timeout=1) as client,
+    ):
+        assert (await client.upsert_items(items)).accepted == 10_000

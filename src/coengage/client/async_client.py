@@ -285,15 +285,23 @@ class AsyncClient:
         """Set attributes from rows such as {"item_id": "tent", "country": ["DE", "FR"]}, within a second.
 
         None and [] remove an attribute, and an absent one is kept. Large inputs are saved in batches, in order.
-        `read_options` are the keywords of ItemReadOptions.
+        Those batches have the timeout of a backfill. `read_options` are the keywords of ItemReadOptions.
         """
+        is_bulk = False
+
+        async def send_batch(request: Request) -> bytes:
+            nonlocal is_bulk
+            if is_bulk := is_bulk or len(request.body) >= MIN_BULK_BYTES:  # A small last batch meets the same load.
+                return await self._send_ordered(request, self._bulk_timeout, hedge_delay=DEFAULT_TIMEOUT_SECONDS)
+            return await self._send_ordered(request)
+
         if not IS_FULL_DISTRIBUTION:
-            return await send_json_rows(self._send_ordered, "/v1/items", items, convert_item, on_progress, read_options)
+            return await send_json_rows(send_batch, "/v1/items", items, convert_item, on_progress, read_options)
         await self._load_importer()
         from coengage.client.importer import ItemImporter
         from coengage.events.read_options import ItemReadOptions
 
-        return await ItemImporter(self._send_ordered, on_progress).send_items(items, ItemReadOptions(**read_options))
+        return await ItemImporter(send_batch, on_progress).send_items(items, ItemReadOptions(**read_options))
 
     async def get_item(self, item_id: Id) -> Item:
         """Return an item's saved attributes, and whether it is hidden."""
