@@ -63,6 +63,10 @@ In the last row, the gaps that we traced came from the 13 s in which the control
 | `--fault-pattern _shard`, before the fix above | 4 kills of a shard and 4 SIGTERMs | 87,990 | 5,723 during the SIGTERMs | 5 failed calls |
 | The same, after it | The same | 69,614 | 3,807 | 0 |
 | `--swaps --config archive --servers 8` | 3 kills and a change of the shard count and back, with retractions and 5 rollbacks | 94,114 | 7,280 | 0 |
+| `--zones --swaps --servers 8 --seed 1`, at 1eef0dbe | 6 faults of a zone | 185,173 | 25,311 | 0 |
+
+The first four rows predate the ring of live events and the exchange of words. In the last row, the campaign twice took about 150 s to see a healthy status on every
+server in turn, for a cause that we didn't find. No recommendation that we sampled from those periods had failed or was flagged.
 
 The mutation `placement_without_zones` fails 145 calls. The check of failover missed `no_handover`, because the next publication came within the client's
 10 s of retries. So `check_handover` forbids any 503. On the recorded histories, it finds 234 among 3,697 reads of that mutation, and none among the 12,626 of the fourth row.
