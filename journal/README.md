@@ -32,6 +32,7 @@ and link its successor from its first paragraph.
 - [Slow, lost and full workers](decisions/build/worker-faults.md)
 - [The cost of `merge` and `aggregate`](decisions/build/aggregate-merges.md)
 - [The pruned product](decisions/build/pruned-product.md)
+- [The build's kernels](decisions/build/build-kernels.md)
 - [The workers' transfers](decisions/build/build-transfers.md)
 - [The workers' disk writes](decisions/build/worker-writes.md)
 - [Idle workers in a build of 150M nodes](decisions/build/stage-scheduling.md)

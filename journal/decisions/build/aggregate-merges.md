@@ -1,5 +1,7 @@
 # The cost of `merge` and `aggregate`
 
+[The build's kernels](build-kernels.md) continue this entry.
+
 ## Problem
 
 On a partition of the reference load, `merge` and `aggregate` took about 1,280 CPU-ns per event, a third of a steady-state build. Such a partition

@@ -1,5 +1,7 @@
 # The pruned product
 
+The decoding loops and the thresholds are superseded by [the build's kernels](build-kernels.md).
+
 ## Problem
 
 `item-edges` was the costliest stage of a steady-state build, at about 860 CPU-ns per event. Every term of the I-I product probed a hash
