@@ -34,7 +34,7 @@ faiss brought an old OpenBLAS that chose its SSE3 kernels on this CPU. Only a be
 
 ## Recall
 
-Fused recall@20 and recall@200 of `benchmarks.quality splits`, with tuning, one run each:
+Fused recall@20 and recall@200 of `benchmarks.quality splits`, with tuning, one run each. The radix sort and the float functions came later:
 
 | Log | Release 0.5.1 | After |
 | --- | --- | --- |
@@ -53,8 +53,8 @@ A prototype stored a 64-bit item key per event, and took 180 ns for `merge`, `ag
 in the item partitions, which separates colliding hashes, forgets IDs, enters checkpoints and is joined for tuning. Its reports were also per pair, which
 doubles their bytes in a graph of this size.
 
-We expected most of its gain from the fused loops, which need no new format, and built those. **That guess was half right:** both stages fell to about 40% of 0.5.1,
-and the prototype would reach about 15%. The difference is 8% of 0.5.1's build, so it would not reach the target by itself. It is larger on a partition of the
+We expected most of its gain from the fused loops, which need no new format, and built those. **That guess was half right:** both stages fell to 37% of 0.5.1,
+and the prototype would reach about 15%. The difference is 7% of 0.5.1's build, so it would not reach the target by itself. It is larger on a partition of the
 reference load, where most accesses to the vocabulary miss the cache. We did not time such a partition again.
 
 ## What failed

@@ -1,34 +1,54 @@
 # A steady-state build, against release 0.5.1
 
-The target is 40% of 0.5.1's CPU time, and 170 written bytes per event. **Both are missed: 78%, and 194 bytes from 228.**
+The target is 40% of 0.5.1's CPU time, and 170 written bytes per event. **The CPU time is missed, at 56%. The bytes are met: 130, from 228.**
 
 ## CPU time by stage
 
 `python -m benchmarks.build_steady DIRECTORY --threads 12`: 1M nodes, 51M events in the graph, and two hours of new events, in one process and
-without tuning. Release 0.5.1 and commit 3d0c8694 ran alternately on an otherwise idle machine of 32 cores. CPU-ns per event:
+without tuning. Release 0.5.1 and commit a22d65e0 ran alternately on an otherwise idle AMD EPYC of 32 cores, with AVX2. Both read aggregates that 0.5.1 wrote.
+The release ran the same script, without its import of `has_single_copy`. CPU-ns per event:
 
-| Stage | Release 0.5.1 | After | Change |
+| Stage | Release 0.5.1 | After | Share of the medians | Roofline |
+| --- | --- | --- | --: | --: |
+| `merge` | 484, 449, 449 | 163, 155, 159 | 35% | 11 |
+| `aggregate` | 531, 493, 535 | 215, 202, 204 | 38% | 23 |
+| `index` | 84, 81, 77 | 70, 64, 65 | 80% | 11 |
+| `sample` | 304, 297, 303 | 142, 145, 145 | 48% | 23 |
+| `item-edges` | 799, 783, 672 | 399, 379, 404 | 51% | 68 |
+| `user-edges` | 191, 171, 168 | 132, 126, 125 | 73% | 17 |
+| `pagerank`, with `lists` or `item-lists` | 296, 290, 274 | 213, 215, 211 | 73% | 29 |
+| `encode`, with the ID tables | 246, 272, 251 | 205, 201, 201 | 80% | |
+| Training, `clusters` and the rest | 141, 146, 148 | 162, 149, 148 | 102% | |
+| **All stages** | **3,076, 2,981, 2,877** | **1,701, 1,636, 1,662** | **56%** | |
+
+The roofline multiplies counted work at the reference load by one core's measured costs: 0.12 ns per copied byte, 0.44 per written byte, 7 per prefetched miss,
+0.75 per cached update and 12 per sorted word. It assumes keyed events, and another CPU. The stages take 6 to 14 times as long.
+`encode` and training have none here, because their work per event depends on the graph's size.
+
+Commit 3d0c8694 took 78%, after [linear merges](../../decisions/build/aggregate-merges.md) and [the pruned product](../../decisions/build/pruned-product.md).
+Commit 65c9dc09 took 60% (1,946, 1,792 and 1,880 ns against 3,560, 3,151 and 3,120), before the changes for CPUs without AVX-512.
+[The kernels' entry](../../decisions/build/build-kernels.md) has each change, and the recall. A single pair of runs on an overloaded Xeon with AVX-512 gave 45%.
+`codebooks` rose from 9 to 26 ns with the new k-means, whose calls are too small in this graph.
+
+The bytes count all copies that a cluster writes. The files of a build take at most 87 bytes per event at one time, from 149.
+
+## `Recommender.fit`
+
+`python -m benchmarks.fit DIRECTORY --events N`: from a Parquet file, with tuning, in a new process. Release 0.5.1 and commit 7e22efa5 ran alternately on a
+Xeon whose load was 70 to 160 on 32 cores, so only the CPU times can be compared. implicit's item-kNN computes only item lists, and tunes nothing.
+
+| CPU-s | Release 0.5.1 | After | implicit's item-kNN |
 | --- | --- | --- | --- |
-| `merge` | 495, 415, 457 | 222, 219, 228 | [Linear merges](../../decisions/build/aggregate-merges.md) |
-| `aggregate` | 583, 512, 482 | 482, 386, 408 | The same entry's gathers and packing |
-| `index` | 69, 75, 82 | 71, 68, 76 | |
-| `sample` | 342, 276, 299 | 263, 314, 285 | Within the noise |
-| `item-edges` | 788, 664, 1,069 | 485, 588, 595 | [The pruned product](../../decisions/build/pruned-product.md) |
-| `user-edges` | 180, 167, 212 | 142, 159, 172 | The same |
-| `pagerank` | 207, 198, 237 | 147, 147, 172 | Without the items' user neighbors |
-| `lists`, and now `item-lists` | 74, 77, 84 | 95, 105, 114 | Item lists are pruned in their own stage |
-| `encode` | 246, 259, 292 | 269, 308, 359 | Slower. It has the new ID tables; we did not isolate the cause. |
-| **All stages** | **3,131, 2,790, 3,380** | **2,322, 2,435, 2,612** | |
+| 99,000 events | 42, 42, 42 | **45, 45, 45** | 0.8, 0.8, 0.9 |
+| 49M events | 434, 430 | 259 (one run) | 525 (one run) |
+| 99,000 events with an empty kernel cache, one simultaneous run | 329 | **609** | |
 
-The merges, the product and the gathers change no output: the serving files of this build had the same checksum before and after
-the merges and gathers, and the product was compared on captured blocks. With 4 threads on a busy machine, single runs took 2,839 ns for
-0.5.1, and 2,086 and 2,128 before the changes to `pagerank` and the lists.
-
-One copy of all files takes 97.0 bytes per event, from 114.2. The items' user neighbors were 4.2 of the difference, and most of the rest is the shorter history rows.
+A small fit gains nothing. In a profile, products took a quarter of its samples, and ranking the trials' queries a sixth.
+The build's kernels account for 5 s of the longer compilation. We did not divide the rest among the request and live kernels.
 
 ## With transfers
 
-`benchmarks.build_network LOG --workers 4 --threads 4 --rate 4e9 --task-memory 1GiB`, in the same alternating runs: a cluster's second build of 1M
+`benchmarks.build_network LOG --workers 4 --threads 4 --rate 4e9 --task-memory 1GiB`, with commit 3d0c8694: a cluster's second build of 1M
 nodes and 16M events, with TLS, a broadcast, and links that limit nothing.
 
 | | Release 0.5.1 | After |
@@ -41,13 +61,7 @@ nodes and 16M events, with TLS, a broadcast, and links that limit nothing.
 
 [The transfers' entry](../../decisions/build/build-transfers.md) has the runs on slow links.
 
-## The items' user neighbors
-
-No response reads them, and neither does the default encoder. `coengage export` now computes them from the exported edges, and gets the same
-files. It uses the list budget of its own release. Embeddings and the other three neighbor tables are still written: later stages of the same
-partition read those lists, so dropping them needs `pagerank`, `lists` and `encode` in one task.
-
 ## What stands in the way
 
-No stage has over a quarter of the time any more. Reaching 40% needs keyed events for `merge`, `aggregate` and `index`, fused loops in `sample`,
-and a cheaper `encode`. Reaching 170 bytes needs the fused stages, or one copy of the shuffles' 28 bytes.
+The three products take a third of the time, and no other function has over 5%. Keyed events would save about 7 points of the missing 16.
+The others need fewer terms in the products, and so a check of recall at scale. [The kernels' entry](../../decisions/build/build-kernels.md#what-remains) lists the rest.
