@@ -34,17 +34,17 @@ faiss brought an old OpenBLAS that chose its SSE3 kernels on this CPU. Only a be
 
 ## Recall
 
-Fused recall@20 and recall@200 of `benchmarks.quality splits`, with tuning, one run each. The radix sort and the float functions came later:
+Fused recall@20 and recall@200 of `benchmarks.quality splits`, with tuning, one run each:
 
-| Log | Release 0.5.1 | After |
+| Log | Release 0.5.1 | Commit c9f525c3 |
 | --- | --- | --- |
-| movielens | 0.1466, 0.4889 | 0.1517, 0.4880 |
-| deskdrop | 0.3094, 0.6728 | 0.3149, 0.6774 |
-| tiktok | 0.1003, 0.3269 | 0.1008, 0.3259 |
-| gowalla | 0.1875, 0.4846 | 0.1875, 0.4824 |
-| tmall | 0.1545, 0.4008 | 0.1548, 0.4007 |
+| movielens | 0.1466, 0.4889 | 0.1459, 0.4898 |
+| deskdrop | 0.3094, 0.6728 | 0.3133, 0.6796 |
+| tiktok | 0.1003, 0.3269 | 0.1007, 0.3274 |
+| gowalla | 0.1875, 0.4846 | 0.1886, 0.4878 |
+| tmall | 0.1545, 0.4008 | 0.1548, 0.4003 |
 
-The clusters' recall@200 alone depends on the seed. Over five seeds without tuning, it was 0.139 to 0.146 before and 0.140 to 0.151 after on tiktok,
+Two earlier commits gave recalls@200 within 1.2% of these. The clusters' recall@200 alone depends on the seed. Over five seeds without tuning, it was 0.139 to 0.146 before and 0.140 to 0.151 after on tiktok,
 and 0.295 to 0.299 before and 0.275 to 0.308 after on deskdrop.
 
 ## Keyed events are not built
