@@ -89,6 +89,14 @@ def test_training_during_pagerank_gives_the_same_output(tmp_path, default_build,
     assert run_build(tmp_path, EVENTS, shard_count=3) == default_build[1]
 
 
+def test_batches_of_short_tasks_give_the_same_output(tmp_path, monkeypatch):
+    config = {"ranking": {"tune": False}}
+    expected = run_build(tmp_path / "single", EVENTS, config)
+    monkeypatch.setattr("coengage.build.task_batches.MIN_BATCH_COUNT", 1)
+    assert len(list(tmp_path.glob("single/build/item-ids/*"))) > 1
+    assert run_build(tmp_path / "batched", EVENTS, config) == expected
+
+
 def test_partial_manifests_hold_each_serving_file_once(tmp_path):
     parts = []
     manifest = run_build(tmp_path, EVENTS[:2000], shard_count=2, on_partial_manifest=parts.append)

@@ -15,7 +15,24 @@ losses. **None of the remedies was measured by itself,** because one machine doe
 
 **Wrong guess:** that `split` lacked tasks. More tasks per slot would have sent the same small requests.
 
+## Result
+
+With these, [single copies](single-copies.md), [the row cache](row-cache.md) and faster kernels, the same build took **220 s** in one run, of which a new attribute took 14.
+**The target of 150 s is missed,** and so is twice the stages' limits, which sum to 69 s. Tasks moved about 890 GB.
+
+| Stage | Seconds before | After | GB before | After |
+| --- | --: | --: | --: | --: |
+| `split` and `merge` | 97 | 41 | 74 | 51 |
+| `aggregate`, `index` and `sample` | 49 | 23 | 236 | 89 |
+| `item-edges` | 74 | 41 | 478 | 338 |
+| `user-edges` | 24 | 17 | 179 | 142 |
+| `pagerank`, the users' lists and training | 62 | 40 | 267 | 192 |
+| `encode` | 53 | 22 | 54 | 38 |
+| The last stages | 11 | 13 | 19 | 33 |
+
 ## Open
 
-- `train` is one task of 18 CPU-s, and only `pagerank` can run beside it.
-- Dask costs the controller several milliseconds per task, spread over its whole path. That bounds the short stages of 512 tasks.
+- **The controller dispatches 170 tasks a second,** so every stage of 512 tasks takes 3 s. The cost is spread over Dask's whole path. The attribute, ID and cluster
+  stages now run in 128 batches, which should save about 10 s and was not measured. Running the attribute stages beside the joins was rejected, because their reads would wait as those of `records` did.
+- The three products take 92 s for 665 GB. Their workers are about 70% busy, mostly with transfers and the tunnel, and `TCP_CORK` brought no visible gain per byte.
+- `split` is still 65% idle.

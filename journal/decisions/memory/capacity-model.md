@@ -257,4 +257,4 @@ The plan has 80 machines: 29 workers, which write 138 bytes per event, instead o
 The bytes on the network now follow the written bytes and the [row cache](../build/row-cache.md). The earlier releases' runs still give the CPU time per byte
 and the parallel time, from their own measured task time and bytes. Task times come from a busy machine, so they are too high.
 
-**Prediction for 150M nodes on 48 workers, before the run:** 170 s of stages, 850 GB and 15,800 CPU-s.
+**Prediction for 150M nodes on 48 workers, before the run:** 170 s of stages, 850 GB and 15,800 CPU-s. It took 206 s without its attribute, and moved 880 GB.

@@ -24,6 +24,7 @@ from coengage.build.stages.attributes import (
     write_values,
 )
 from coengage.build.stages.indexes import IndexResult
+from coengage.build.task_batches import run_short_tasks
 from coengage.config.build import BuildConfig
 from coengage.core.attribute_records import AttributeRecords
 from coengage.core.files import FileReference
@@ -60,9 +61,11 @@ def _write_columns(
     first_keys = items[-1].items.stop + compute_offsets([result.registered_count for result in items])
     first_numbers = np.cumsum([np.zeros(len(shapes), np.int64), *(result.value_counts for result in values)], axis=0)
     cell_inputs = CellInputs(items, first_keys, RowFiles([result.replies for result in values]), first_numbers, shapes)
-    cells, members = zip(*executor.run_stage("attribute-cells", write_cells, cell_inputs, len(items)), strict=True)
+    cells, members = zip(
+        *run_short_tasks(executor, "attribute-cells", write_cells, cell_inputs, len(items)), strict=True
+    )
     value_inputs = ValueInputs([result.values for result in values], RowFiles(members), first_numbers, shapes)
-    files = [*cells, *executor.run_stage("attribute-values", write_values, value_inputs, len(values))]
+    files = [*cells, *run_short_tasks(executor, "attribute-values", write_values, value_inputs, len(values))]
     executor.store.delete_files(members)
     sizes = np.sum([file.sizes for file in files], axis=0).tolist()
     return [file.file for file in files], dict(zip(shapes, sizes, strict=True))
@@ -73,7 +76,7 @@ def _fit_columns(
 ) -> list[FileReference]:
     """Omit the values of the largest attributes until the others fit in `max_size` bytes."""
     inputs = NumberInputs(RowFiles([result.reports for result in items]), names)
-    values = executor.run_stage("attribute-numbers", number_values, inputs, len(items))
+    values = run_short_tasks(executor, "attribute-numbers", number_values, inputs, len(items))
     list_names, shapes = {name for result in items for name in result.list_names}, {}
     for name, count in zip(names, np.sum([result.value_counts for result in values], axis=0).tolist(), strict=True):
         has_masks = name in list_names and count <= MASK_VALUE_COUNT
@@ -101,7 +104,7 @@ def build_attribute_columns(
     if records is None or not records.files:
         return AttributeColumns(log_offset if records else 0)
     inputs = ItemInputs(records.task_files, records.part_count, plan, indexes)
-    items = executor.run_stage("attribute-items", report_values, inputs, inputs.partition_count)
+    items = run_short_tasks(executor, "attribute-items", report_values, inputs, inputs.partition_count)
     names = sorted({name for result in items for name in result.names})
     budget = math.inf if version_memory is None else max(_VERSION_MEMORY_SHARE * version_memory, _MIN_COLUMN_BUDGET)
     budget -= sum(result.registered_id_bytes for result in items)

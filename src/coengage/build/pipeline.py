@@ -56,6 +56,7 @@ from coengage.build.stages.models import (
     write_residuals,
 )
 from coengage.build.stages.quality import QualityInputs, measure_quality
+from coengage.build.task_batches import run_short_tasks
 from coengage.build.tuning.planning import HoldoutCache, plan_tuning
 from coengage.config import Config
 from coengage.config.events import list_engagement_types
@@ -169,7 +170,7 @@ def _write_ids(
     nodes = [graph.nodes for graph in inputs.graph.graphs[node_type]]
     codes = [result.codes[node_type] for result in results]
     id_inputs = IdInputs(inputs.plan, node_type, inputs.shard_count if is_sharded else 1, nodes, codes)
-    files = list(chain(*executor.run_stage(stage, write_id_tables, id_inputs, min(len(nodes), SLOT_COUNT))))
+    files = list(chain(*run_short_tasks(executor, stage, write_id_tables, id_inputs, min(len(nodes), SLOT_COUNT))))
     if is_sharded:
         parts.add_serving_files(stage, sharded=files)
     else:
@@ -193,7 +194,7 @@ def _write_codes(executor: Executor, inputs: EncodeInputs, parts: ManifestParts)
     )
     with ThreadPoolExecutor(len(NodeType)) as pool:
         id_stages = pool.map(partial(_write_ids, executor, inputs.graph, results, parts), NodeType)
-        cluster_lists = executor.run_stage("clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1)
+        cluster_lists = run_short_tasks(executor, "clusters", write_cluster_lists, cluster_inputs, len(boundaries) - 1)
         list(id_stages)
     parts.add_serving_files("clusters", common=cluster_lists)
     executor.store.delete_files(cluster_inputs.terms.files)
