@@ -256,6 +256,15 @@ async def test_poll_goes_to_a_second_relay_while_the_first_only_sends_heartbeats
     assert log.addresses[0] in tailer._relay.list_avoided_nodes()
 
 
+async def test_node_whose_relay_answers_is_not_avoided_after_all_relays_were_late(log, tailer):
+    async with run_consumer(tailer) as consumer:
+        await consumer.wait_for_rows()
+        for connection in tailer._relay._connections:
+            connection.avoided_until = math.inf
+        await consumer.wait_for_rows()
+        assert len(tailer._relay.list_avoided_nodes()) < len(log.addresses)
+
+
 async def test_shared_polls_recover_from_an_error_and_resume_at_the_callers_revision_after_an_idle_period():
     results = [CorruptFileError("descriptor"), *(Poll(read_clock() - age, 0, Catalog(5, [])) for age in (0, 60, 0))]
     polls = SharedPolls(read_poll := AsyncMock(side_effect=results))

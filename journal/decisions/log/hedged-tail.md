@@ -38,11 +38,35 @@ was logged. etcd applies a member's removal only once its stream to that member 
 So the stall needs the buffer to fill in the 5 s before the exclusion, which happened in 3 of 10 runs. **It is not fixed.** A later exclusion would only move the coincidence to a lower commit rate.
 Untried: transfer the leadership and wait 5 s before the removal, since a new leader only probes a silent member.
 
+### At 463,000 events/s
+
+The same benchmark on an otherwise idle machine, with 500 requests/s and faults of 20 s. Both commits ran at the same time, on 7 cores per cluster, three times. a984da1a also has the new live state.
+Flagged responses, in % of those 20 s:
+
+| Fault | The node's etcd member | 983d3147 | a984da1a |
+| --- | --- | --- | --- |
+| Paused | Follower | 2.7, 1.3, 4.9 | 3.3, 0, 1.1 |
+| Five times slower | Follower | 0, 0, 0 | 0, 0, 0 |
+| Paused | Leader | 15, 13, 20 | **37**, 3.6, **41** |
+| Five times slower | Leader | 57, 24, 42 | 7.5, 0, 0 |
+
+A paused follower no longer flagged the first two seconds, as it had in every run. What remains is second 13, the exclusion.
+
+**A mistake.** The bold runs were flagged for 10 s after the election, which is how long a late relay is avoided. An election makes all relays late. By the code, all nodes then counted as
+avoided, and every read of blocks began at the first, which was the silent one. The relay that answers is now never avoided. That fix has a test, but **the benchmark was not repeated.**
+
 ## Decoding
 
 A subscription fetches one group ahead, as before. Up to 8 threads now decode, filter, sort and date the following parts, and it applies them in order. One poll is always
 running meanwhile, and its hides and deletions are applied between two chunks. A chunk that was prepared before a deletion is filtered again. Blocks were already narrow enough
 that a server fetches at most 6 foreign slots at high rates.
+
+`benchmarks.log_tail --events 15000000 --shards 2`, on 4 idle cores that also ran the storage nodes, and so with 2 decoding threads. Three alternating runs:
+
+| Segments | 983d3147, M events/s | a984da1a | CPU ns per event, before; after | Of that in the event loop |
+| --- | --- | --- | --- | --- |
+| Merged | 3.6, 3.7, 3.8 | 7.8, 8.1, 8.2 | 258 to 276; 267 to 271 | 26 to 28; 12 to 13 |
+| Unmerged | 4.6, 4.7, 4.5 | 7.6, 8.1, 7.0 | 218 to 225; 198 to 243 | 46 to 62; 52 to 58 |
 
 | A merged segment's part, best of 10 on a busy machine | ns per event |
 | --- | --: |

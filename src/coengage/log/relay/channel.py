@@ -160,6 +160,7 @@ class RelayChannel(Generic[Response]):
                 raise PeerError(result or _TIMEOUT_MESSAGE)
             for overtaken in asked[: asked.index(connection)]:
                 overtaken.avoided_until = read_clock() + _AVOIDANCE_SECONDS
+            connection.avoided_until = 0.0  # An election makes all relays late, and a silent one must stay last.
             return result
 
         attempts = [ask_next_relay] * len(connections)
