@@ -1,6 +1,7 @@
 """The choice of a stream's source among the replicas of another shard, and the limit on its bytes."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
@@ -129,6 +130,17 @@ async def test_stream_returns_to_the_preferred_replica(cluster, monkeypatch):
         return stream._source.address.endswith(f":{first.http.port}")
 
     await wait_until_async(has_returned, "the first replica")
+
+
+@pytest.mark.parametrize(("late_count", "expected_offset"), [(2, 7), (3, 0)])
+async def test_server_with_many_late_streams_changes_no_source(cluster, late_count, expected_offset):
+    exchange = (await cluster.start_server(0)).feed.exchange
+    streams = exchange._streams = [Mock(is_behind=Mock(return_value=row < late_count)) for row in range(9)]
+    exchange._heads.append((7, 0.0))
+    exchange._review_sources()
+    for stream in streams:
+        stream.set_overdue_offset.assert_called_once_with(expected_offset)
+        assert not stream.may_return
 
 
 async def test_counters_wait_for_bytes_without_the_flag(cluster, monkeypatch):

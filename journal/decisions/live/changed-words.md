@@ -21,8 +21,8 @@ Exact removal also needed five sparse arrays by item. Among 2.2B items, an event
 A writer sets a bit per changed row. After each read of the log, it sends the current values of those rows. Every message is idempotent, so nothing
 depends on what a receiver had before. For shard counts that divide 16, the words are the same as with one shard.
 
-**Bytes.** A stream gets 40 MB/s divided by the other shards. Pool words and the changes of deletions always go, and complete the frame's offset. Counters get two thirds of the
-rest, which is at least a quarter. A deletion marks every cell that its user could have had, because a receiver may still hold a word that the owner has since overwritten.
+**Bytes.** A stream gets 16 MB/s divided by the other shards. Pool words and the changes of deletions always go, and complete the frame's offset. Counters get two thirds of the
+rest, which is at least half. A deletion marks every cell that its user could have had, because a receiver may still hold a word that the owner has since overwritten.
 
 **Sources.** A stream that is late, or whose source is leaving, opens connections to the other replicas, which send only their offsets. It asks the first that is current, and has
 passed all applied deletions, for a snapshot. So replicas that are all late cause no snapshot. Replicas place pool entries differently, so a queue must come from one
@@ -35,7 +35,7 @@ A swap needs no message: a displaced server leaves the routes 5 s before it unlo
 
 All ran on a machine whose other work kept the load between 40 and 130, so the times are CPU times, and high. Each is one run.
 
-`benchmarks.live_tables` has the tables of 2.9B nodes and 45M active users, without a network or the users' kernels. Its shard has one stripe, the fewest.
+`benchmarks.live_tables` has the tables of 2.9B nodes and 45M active users, without a network or the users' kernels. Its shard has one stripe, the fewest. These runs had a limit of 40 MB/s.
 
 | Cores and bytes of one server | 5M events/s, 10 shards | 463,000 events/s, 20 shards |
 | --- | --: | --: |
@@ -65,6 +65,9 @@ The last column imitates a catalog of millions of items. It costs 1.8% on kuaira
 
 Two fault campaigns at a79cb27b had no violation: 12 faults of servers (seed 101, 104,107 operations), and 8 during swaps of 8 servers (seed 13, 94,749 operations, no case of `shard_isolation`).
 
+`benchmarks.server_faults` at 100,000 events/s flagged 0% with a paused server, and 0, 7.8 and 32.5% with one that was five times slower. A run without a fault flagged 25%, and in the one flagged
+run whose logs were kept, all servers also lagged the log. So these runs show only that the hedge works. The share needs a quiet machine.
+
 ## Options and wrong guesses
 
 - **A full table of parts per shard,** as in the prototype, takes 5.4 GB with 20 shards. The parts now take as much as the counters, and items share them sooner: from 524,000 keys.
@@ -77,6 +80,10 @@ Two fault campaigns at a79cb27b had no violation: 12 faults of servers (seed 101
 - **Leaders without a counter** made every takeover of a part update the leaders, which reads the bitmap of blocked items. A leader now always has its counter. That took the
   counters from about 850 to 400 ns per event, in runs that also differed in the users and in the machine's load.
 - **A limit of 80 MB/s** met the target of 100, but the small separate machines saturate near 85 MB/s beside requests, and then all their streams are late.
+- **A limit of 40 MB/s** failed there too: with 150M nodes in 10 shards, 463,000 events/s and 250,000 requests/s, 76 to 100% of the responses were flagged (7e22efa5), against 0.05% with
+  the activity log. That commit still had the refills below, which led its profile. Two more causes are likely, but were not isolated. The limit is always used, which tripled the old bytes.
+  And snapshots could feed on each other: a receiver with a full link sees all sources late, while the other replicas' empty frames arrive in time. All streams also returned to their preferred replicas at once.
+  Now the limit is 16 MB/s, many late streams prevent changes, and returns take turns at 10 MB/s. The cost: if a quarter of a server's sources go silent together, they are replaced only after 4 s.
 - **The fault test found deleted users' items without the flag,** in 4 responses within 0.1 s after a shard's restart. Readers cache the trending list for that long, and only the
   deleted rebuild had expired it. Now every deletion and snapshot does.
 - **Refilling the leaders after every sum** read 32,768 counters whenever a leader lost a shared row. Only deletions refill now, which took the sums of a shard's own events from 0.19 to 0.013 cores.

@@ -25,8 +25,8 @@ from coengage.live.removed_items import list_shard_words
 from coengage.live.table_writer import TableWriter
 from coengage.live.word_tables import load_groups, load_words
 
-RECEIVED_BYTES_PER_SECOND = 40e6  # By one server, from all shards. Only the pool and deletions can exceed it.
-_MIN_OTHER_SHARE = 1 / 4  # Of a stream's bytes. Counters and item queues get this however busy the pool is.
+RECEIVED_BYTES_PER_SECOND = 16e6  # By one server, from all shards. Only the pool and deletions can exceed it.
+_MIN_OTHER_SHARE = 1 / 2  # Of a stream's bytes. Counters and item queues get this however busy the pool is.
 _MAX_BURST_SECONDS = 0.5
 MAX_SECTION_LENGTH = 1 << 18  # In rows. It bounds the time for which a section delays other writes.
 _WORD_BYTES = get_size(int) + get_size(UInt32)

@@ -15,6 +15,7 @@ from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 _MAX_HEAD_COUNT = 1000
 _MAX_INLINE_ACTIVITIES = 2000  # Under 1 ms of work.
+_RETURN_INTERVAL = 10.0  # Streams take turns to return to their preferred replicas.
 _OVERDUE_SHARE = 0.35  # Of `pool_max_lag`. A stream that is this late changes its source before responses degrade.
 
 
@@ -70,9 +71,7 @@ class TableExchange:
         await self._write(self._tables.merge_counters, is_small)
         self._heads.append((offset, read_at))
         self._update_pool_time()
-        overdue_offset = self._get_head_offset(_OVERDUE_SHARE * self._loaded.max_lag)
-        for stream in self._streams:
-            stream.set_overdue_offset(overdue_offset)
+        self._review_sources()
         if self._sender:
             await self._sender.send_changes(offset, is_small)
 
@@ -95,6 +94,14 @@ class TableExchange:
             yield "a deletion needs a new graph, because this server cannot find or count all of its items"
         if live.clock.now_ms // 1000 - self._tables.pool.newest_evicted_time <= PROTECTED_SECONDS:
             yield f"a cluster had more active users within {PROTECTED_SECONDS} s than its queue holds"
+
+    def _review_sources(self) -> None:
+        """If many streams are late, this server or its link is slow, and snapshots would only add to its work."""
+        overdue_offset = self._get_head_offset(_OVERDUE_SHARE * self._loaded.max_lag)
+        late_count = sum(stream.is_behind(overdue_offset) for stream in self._streams)
+        for number, stream in enumerate(self._streams):
+            stream.may_return = late_count == 0 and number == int(read_clock() / _RETURN_INTERVAL) % len(self._streams)
+            stream.set_overdue_offset(overdue_offset if late_count <= max(len(self._streams) // 4, 1) else 0)
 
     def _get_head_offset(self, min_age: float) -> int:
         """Return the offset of the latest log read that some stream has not reached for `min_age` seconds, or 0."""

@@ -1,7 +1,7 @@
 """Sends a shard's part of the shared tables to its subscribers among the other shards' servers.
 
 A subscriber first gets the time of the live state, and then frames without sections, which show this replica's
-progress. After it has sent START_MESSAGE, it gets all changes, and a snapshot between them.
+progress. After it has sent a start message, it gets all changes, and a snapshot between them.
 """
 
 import asyncio
@@ -13,13 +13,14 @@ import msgspec
 from aiohttp import web
 
 from coengage.core.clock import SteadyClock, read_clock
-from coengage.core.tasks import cancel_tasks
+from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.live.frame_writer import FrameWriter
 from coengage.live.frames import Frame
 from coengage.live.table_writer import TableWriter
 
 TABLES_PATH = "/v1/live-tables"
-START_MESSAGE = "start"
+START_MESSAGE, PACED_START_MESSAGE = "start", "start paced"
+_PACED_BYTES_PER_SECOND = 10e6
 CONNECT_TIMEOUT = 2.0
 _MAX_QUEUED_BYTES, _MAX_QUEUED_FRAMES = 128 << 20, 1000  # A subscriber that is further behind needs another snapshot.
 MAX_INLINE_BYTES = 200_000  # Of a frame. That is under 1 ms of work.
@@ -30,11 +31,12 @@ Write = Callable[[Callable[[], None], bool], Awaitable[None]]
 
 class _Subscriber:
     def __init__(self, transport: asyncio.Transport) -> None:
-        self.transport, self.is_started = transport, False
+        self.transport, self.is_started, self.is_paced = transport, False, False
         self.frames: deque[bytes] = deque()  # Writes append to it, so it has the order in which the tables were read.
         self.has_frames = asyncio.Event()
 
     async def send_frames(self, socket: web.WebSocketResponse) -> None:
+        self.has_frames.clear()
         while self.frames:
             await socket.send_bytes(self.frames.popleft())
 
@@ -67,7 +69,8 @@ class TableSender:
             subscriber.frames.append(msgspec.msgpack.encode(self._header))
         try:
             await socket.send_str(str(self._clock.get_time_ms()))
-            if await self._send_until_message(socket, subscriber) == START_MESSAGE:
+            if (message := await self._send_until_message(socket, subscriber)) in (START_MESSAGE, PACED_START_MESSAGE):
+                subscriber.is_paced = message == PACED_START_MESSAGE
                 await self._send_snapshot(socket, subscriber)
                 await self._send_until_message(socket, subscriber)
         finally:
@@ -79,7 +82,6 @@ class TableSender:
         message.add_done_callback(lambda _: subscriber.has_frames.set())
         try:
             while not message.done():
-                subscriber.has_frames.clear()
                 await subscriber.send_frames(socket)
                 await subscriber.has_frames.wait()
             return message.result().data
@@ -87,18 +89,22 @@ class TableSender:
             await cancel_tasks(message)
 
     async def _send_snapshot(self, socket: web.WebSocketResponse, subscriber: _Subscriber) -> None:
-        sections, is_complete = self._frames.generate_snapshot(), False
+        sections, is_complete, due_time = self._frames.generate_snapshot(), False, 0.0
 
         def queue_section() -> None:
-            nonlocal is_complete
+            nonlocal is_complete, due_time
             subscriber.is_started = True
             if section := next(sections, None):
                 subscriber.frames.append(msgspec.msgpack.encode(self._frames.create_frame(0, [section], True)))
+                due_time = read_clock() + subscriber.is_paced * section.get_size() / _PACED_BYTES_PER_SECOND
             is_complete = section is None
 
         while not is_complete:
             await self._write(queue_section, False)
             await subscriber.send_frames(socket)
+            while read_clock() < due_time:
+                await wait_for_event(subscriber.has_frames, due_time - read_clock())
+                await subscriber.send_frames(socket)
 
     def _queue_changes(self, offset: int) -> None:
         previous_header = self._header

@@ -20,7 +20,14 @@ from coengage.live.frame_reader import FrameReader
 from coengage.live.frames import POOL, Frame
 from coengage.live.table_writer import TableWriter
 from coengage.roles.server.feed.resources import FeedResources
-from coengage.roles.server.feed.table_sender import CONNECT_TIMEOUT, MAX_INLINE_BYTES, START_MESSAGE, TABLES_PATH, Write
+from coengage.roles.server.feed.table_sender import (
+    CONNECT_TIMEOUT,
+    MAX_INLINE_BYTES,
+    PACED_START_MESSAGE,
+    START_MESSAGE,
+    TABLES_PATH,
+    Write,
+)
 
 _CONNECT_INTERVAL = 0.05  # Between replicas, so that the first in the order of preference usually wins.
 _RETRY_DELAY = 0.1
@@ -55,12 +62,16 @@ class TableStream:
         self._unreachable_addresses: set[str] = set()
         self._change_time, self._change_delay = -math.inf, 0.0
         self._has_work = asyncio.Event()
+        self.may_return = False  # To the preferred replica.
 
     def is_unreachable(self) -> bool:
         return self._source is None and self._unreachable_addresses.issuperset(self._get_replicas())
 
     def is_incomplete(self) -> bool:
         return self._reader.is_incomplete
+
+    def is_behind(self, offset: int) -> bool:
+        return self._source is not None and self._source.offset < offset
 
     def set_overdue_offset(self, offset: int) -> None:
         """A source is late if it has not sent `offset`."""
@@ -95,7 +106,7 @@ class TableStream:
         if source is None or source.address not in replicas:
             return replicas
         if not ((self._is_late(source) or self.is_incomplete()) and quiet_seconds >= self._change_delay):
-            replicas = replicas[:1] if quiet_seconds >= _QUIET_PERIOD else []
+            replicas = replicas[:1] if self.may_return and quiet_seconds >= _QUIET_PERIOD else []
         return [address for address in replicas if address != source.address]
 
     def _update_connections(self, candidates: Sequence[str]) -> None:
@@ -168,7 +179,9 @@ class TableStream:
         is_quiet = read_clock() >= self._change_time + _QUIET_PERIOD
         self._change_delay = 0 if is_quiet else min(max(2 * self._change_delay, _MIN_CHANGE_DELAY), _MAX_CHANGE_DELAY)
         self._successor, self._change_time, connection.offset = connection, read_clock(), frame.offset
-        await socket.send_str(START_MESSAGE)
+        source = self._source
+        is_urgent = source is None or self._is_late(source) or source.address not in self._get_replicas()
+        await socket.send_str(START_MESSAGE if is_urgent else PACED_START_MESSAGE)
         await self._write(self._reader.start_generation, False)
         connection.generation = self._reader.generation
 
