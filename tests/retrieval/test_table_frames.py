@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 
 from coengage.core.rows import Rows
-from coengage.live import frame_writer
+from coengage.live import counter_parts, frame_writer
 from coengage.live.frame_reader import FrameReader
 from coengage.live.frame_writer import FrameWriter
 from coengage.live.frames import Frame
 from coengage.live.pool import get_shard_stripes
 from coengage.live.writer import LiveWriter
-from coengage.retrieval.shard import Shard
+from coengage.retrieval.shard import Shard, read_bits
 from tests.support.live_events import NOW_MS, create_deletions, create_events
 from tests.support.serving_files import Graph, write_graph
 
@@ -123,6 +123,34 @@ def test_deletion_passes_the_changes_that_wait_for_bytes(tmp_path):
     assert receiver.read_tables()[0] == sender.read_tables()[0]
     reader.apply_frame(sender.collect_changes())
     assert receiver.read_tables() == sender.read_tables()
+
+
+def test_snapshot_blocks_an_item_whose_last_live_user_is_deleted_and_whose_row_is_taken(tmp_path, monkeypatch):
+    """The first replica fails before the deletion. The second loads after it, so it has no word about the item."""
+    monkeypatch.setattr(counter_parts, "_MIN_ROW_COUNT", 1)  # Both items share a row, as in a large catalog.
+    graph = Graph(ITEM_IDS[:2], {"user-0": [(ITEM_IDS[0], 1, 0)]})
+    manifest = write_graph(graph, tmp_path, 2)
+    own_shard = int(Server(manifest, tmp_path, 0).shard.find_shards(Rows.from_buffers([b"user-0"]))[0])
+    receiver, first, second = (Server(manifest, tmp_path, shard) for shard in (own_shard, *[1 - own_shard] * 2))
+    reader, (deleted_id, active_id) = FrameReader(receiver.writer.tables, 1 - own_shard), list_users(first, 2)
+
+    def list_blocked_items():
+        keys = np.arange(2, dtype=np.uint32)
+        return receiver.shard.read_item_ids(keys[read_bits(receiver.shard.live.items.blocked.values, keys)])
+
+    first.apply_events([(deleted_id, ITEM_IDS[0])])
+    reader.apply_frame(first.collect_changes())
+    receiver.writer.apply_deletions(create_deletions(["user-0"]))
+    FrameReader(first.writer.tables, own_shard).apply_frame(receiver.collect_changes())
+    reader.apply_frame(first.collect_changes())
+    assert list_blocked_items() == []
+
+    second.writer.apply_deletions(create_deletions([deleted_id]))
+    second.apply_events([(active_id, ITEM_IDS[1])])
+    reader.start_generation()
+    for section in second.frames.generate_snapshot():
+        reader.apply_frame(second.encode_frame([section], True), 2)
+    assert list_blocked_items() == ITEM_IDS[:1]
 
 
 @pytest.mark.parametrize("shard_count", [1, 3, 10, 16, 20, 256])

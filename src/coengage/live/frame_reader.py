@@ -93,6 +93,7 @@ class FrameReader:
     def _replace_parts(
         self, parts: NDArray[np.void], generation: int, epoch_difference: int, has_removals: bool
     ) -> None:
+        displaced_keys = self._list_displaced_keys(parts["key"])
         store_parts(
             self._tables.counter_parts,
             self.shard,
@@ -101,9 +102,18 @@ class FrameReader:
             epoch_difference,
             has_removals,
         )
-        self._tables.update_orphans(parts["key"][parts["generation"] == 0])
+        self._tables.update_orphans(np.concatenate([parts["key"][parts["generation"] == 0], displaced_keys]))
         if has_removals:
             self._tables.expire_trending()
+
+    def _list_displaced_keys(self, keys: NDArray[np.uint32]) -> NDArray[np.uint32]:
+        """Return the items whose rows `keys` may take during a snapshot. Its source may never send their deletions."""
+        if self.has_snapshot() or not self._tables.removed_items.used_count:
+            return keys[:0]
+        parts = self._tables.counter_parts
+        stored = parts.parts.values[self.shard :: parts.shard_count][keys % len(parts.own_counts.values)]
+        displaced_keys: NDArray[np.uint32] = stored["key"][(stored["generation"] != 0) & (stored["key"] != keys)]
+        return displaced_keys
 
     def _clear_earlier_parts(self) -> None:
         parts, items = self._tables.counter_parts, self._live.items
