@@ -2,10 +2,12 @@
 
 import itertools
 
+from tests.faults import dataset
 from tests.faults.checker import READ_KINDS, WRITE_KINDS, RunningMaximum, count_overlaps, get_log_offsets
 from tests.faults.history import get_setting, group_by_key, select_successes
 from tests.faults.periods import (
     SERVING_ROLES,
+    Period,
     excuse_stalls,
     find_excused_periods,
     find_fault_periods,
@@ -18,12 +20,15 @@ _SINGLE_NODE_FAULTS = (
     "kill_node",
     "pause_node",
     "slow_node",
+    "kill_ingest_process",
+    "pause_ingest_process",
     "partition_node",
     "erase_disk",
     "restore_old_disk",
     "corrupt_disk",
 )
 _OUTAGE_FAULTS = ("kill_node", "pause_node", "partition_node")
+_LIVE_USER_KINDS = ("pool", "active_cluster", "live_list", "dated_seeds", "deleted_user")  # Their users have events.
 _MAX_FAILOVER_SECONDS = 10  # The library's timeout for reads. It also bounds a gap in ingest.
 _MAX_CUT_SECONDS = 3  # A cut reads the clock before the log, and a client gets an acknowledgement after its commit.
 
@@ -58,9 +63,16 @@ def check_swap_capacity(history):
 
 
 def check_degradation(history):
-    """Without a fault of a storage node or server, no response has `pool_degraded`."""
+    """Without a fault of a storage node or server, only a user with overwritten events gets `pool_degraded`."""
     periods = find_excused_periods(history, SERVING_ROLES)
-    reads = [read for read in select_successes(history, *READ_KINDS) if not has_overlap(periods, read.start, read.end)]
+    wrap_periods = [
+        Period(wait.start - dataset.POOL_MAX_LAG, wait.end) for wait in history if wait.kind == "wrap_recovery"
+    ]
+    reads = [
+        read
+        for read in select_successes(history, *READ_KINDS)
+        if not has_overlap(periods + wrap_periods * (read.kind in _LIVE_USER_KINDS), read.start, read.end)
+    ]
     yield from excuse_stalls(history, [(read, not read.result["pool_degraded"]) for read in reads])
 
 

@@ -17,6 +17,7 @@ import uvloop
 from coengage.config import parse_config
 from coengage.roles.server.runtime.pacing import BUSY_RESPONSE_RATE
 from coengage.roles.storage.etcd_binary import find_etcd
+from tests.faults.backlogs import generate_backlog_steps
 from tests.faults.checker import READ_KINDS, count_overlaps, get_statuses
 from tests.faults.cluster_faults import (
     SERVER_GROUP_FAULTS,
@@ -45,8 +46,10 @@ from tests.faults.process_faults import (
     PROCESS_FAULTS,
     delete_open_files,
     erase_disk,
+    kill_ingest_process,
     kill_node,
     overwrite_open_files,
+    pause_ingest_process,
     pause_node,
     slow_node,
     truncate_open_files,
@@ -55,6 +58,7 @@ from tests.faults.scenario import Step, inject_separately, inject_sequentially, 
 from tests.faults.swaps import force_swaps, generate_swap_steps, inject_during_swaps
 from tests.faults.verdicts import check_history, list_failures
 from tests.faults.workload import BusyWorkload, RollbackWorkload, Workload, record_workload
+from tests.faults.wraps import RING_BYTES, WrapWorkload
 from tests.faults.write_paths import ImportWorkload, WriteIdWorkload
 
 NODE_COUNTS = {"storage": 3, "servers": 4, "controllers": 2, "workers": 3}
@@ -62,6 +66,7 @@ SERVER_ZONES = "abacbc"  # An assignment to two shards by name alone would put o
 ROLES = ("storage", "server", "controller", "worker")
 FAULTS = PROCESS_FAULTS + HOST_FAULTS
 FILE_FAULTS = (overwrite_open_files, truncate_open_files, delete_open_files)
+INGEST_FAULTS = {kill_node: kill_ingest_process, pause_node: pause_ingest_process}  # By the fault that they follow.
 DURATIONS = (1, 4, 8, 12, 18)  # Around the 5 s lease and the 15 s staleness limit.
 STORAGE_DURATIONS = (*DURATIONS, 10, 10.5, 11, 27)  # Around the exclusion of an absent node.
 ZONE_DURATIONS = (8, 30)  # Before and after the eviction of its servers.
@@ -117,6 +122,8 @@ def generate_steps(deployment, generator):
                 yield step._replace(faults=[(stop_shard, node)])
             if fault is pause_node:
                 yield step._replace(faults=[(slow_node, node)])
+            if fault in INGEST_FAULTS and node.role == "server":
+                yield step._replace(faults=[(INGEST_FAULTS[fault], node)])
 
 
 def generate_zone_steps(deployment, generator):
@@ -221,6 +228,8 @@ async def run_until_eof(workload):
 @click.option("--imports", "has_imports", is_flag=True, help="With --config archive, import batches on the workers.")
 @click.option("--swaps", "has_swaps", is_flag=True, help="Swap each version in by halves, and time the faults by that.")
 @click.option("--zones", "has_zones", is_flag=True, help="Spread the nodes over three zones, and fail whole zones.")
+@click.option("--wraps", "has_wraps", is_flag=True, help="Overwrite chosen users' events in small rings.")
+@click.option("--backlogs", "has_backlogs", is_flag=True, help="Delay the servers' events, as the only kind of fault.")
 @click.option("--servers", "server_count", default=NODE_COUNTS["servers"], show_default=True)
 @click.option("--shards", "shard_count", default=2, show_default=True)
 @click.option("--overlap", "has_overlap", is_flag=True, help="Start each fault while earlier ones last.")
@@ -243,6 +252,8 @@ def main(
     has_imports,
     has_swaps,
     has_zones,
+    has_wraps,
+    has_backlogs,
     server_count,
     shard_count,
     has_overlap,
@@ -258,7 +269,7 @@ def main(
     click.echo(f"The history and node logs are in {output_directory}", err=True)
     history_path = output_directory / "history.jsonl.gz"
     options = {BusyWorkload: is_busy, FloodWorkload: config_name == "small_memory", RollbackWorkload: has_rollbacks}
-    options |= {WriteIdWorkload: has_write_ids, ImportWorkload: has_imports}
+    options |= {WriteIdWorkload: has_write_ids, ImportWorkload: has_imports, WrapWorkload: has_wraps}
     create_workload = type("Load", (*filter(options.get, options), Workload), {})
     if urls:
         config = parse_config(CONFIGS[config_name])
@@ -269,6 +280,11 @@ def main(
         node_counts = NODE_COUNTS | {"servers": server_count}
         deployment = create_isolated_deployment(output_directory, config_name, node_counts, shard_count, has_zones)
         generate = generate_swap_steps if has_swaps else generate_zone_steps if has_zones else generate_steps
+        if has_wraps:
+            deployment.patch_servers(RING_BYTES=RING_BYTES)
+        if has_backlogs:
+            deployment.patch_servers(HAS_BACKLOGS=True)
+            generate = generate_backlog_steps
         steps = generate(deployment, random.Random(seed))
         steps = itertools.islice(
             (step for step in steps if re.search(fault_pattern, step.describe_faults())), fault_count
@@ -276,7 +292,7 @@ def main(
         inject_steps = inject_overlapping if has_overlap else inject_separately if is_separate else inject_sequentially
         if has_swaps:
             force_swaps(deployment)
-            inject_steps = inject_during_swaps
+            inject_steps = inject_steps if has_backlogs else inject_during_swaps
         uvloop.run(
             run_scenario(deployment, steps, history_path, seed, create_workload, inject_steps, max_stall_seconds)
         )

@@ -44,6 +44,9 @@ _EVENT_KINDS = (
     "retract",
     "filler",
     "flood",
+    "witness_history",
+    "witness_events",
+    "wrap",
 )
 WRITE_KINDS = (*_EVENT_KINDS, "hide", "unhide", "stock", "unstock", "repeat", "sellers")
 _REMOVED_KINDS = {"delete": "batch", "delete_dated": "dated", "retract": "dated"}  # By the kind that removes them.
@@ -124,6 +127,9 @@ def _compute_dataset_effect(kind, key):
         "base": lambda _: dataset.generate_base_events(),
         "filler": lambda _: dataset.generate_filler_events(),
         "flood": dataset.generate_flood_events,
+        "witness_history": dataset.generate_witness_history,
+        "witness_events": dataset.generate_witness_events,
+        "wrap": dataset.generate_wrap_events,
         "batch": dataset.generate_batch_events,
         "live": dataset.generate_live_events,
         "delete": dataset.generate_deletable_events,

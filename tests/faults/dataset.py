@@ -5,6 +5,7 @@ others, so a response that mixed two versions would list items of another group.
 """
 
 import functools
+import itertools
 import random
 
 import numpy as np
@@ -19,6 +20,8 @@ KNOWN_ACTIVE_USER_COUNT = 64
 STALE_AFTER = 15
 HISTORY_WINDOW = 20
 POOL_MAX_LAG = 1
+WITNESSED_ITEM = "dated-item-0"  # Every graph has it, so a live event makes it a seed.
+FIRST_WRAPPED_INDEX = 1_000_000  # Of the dated users whose events are overwritten before their deletion.
 # With this cluster_weight, an item's score exceeds MIN_POOL_SCORE only if the item is in a queue.
 MIN_POOL_SCORE = 1e-5
 FRESHNESS_DEADLINE = 120  # The checker applies it to all configurations, because the workload requests builds.
@@ -119,6 +122,34 @@ def generate_flood_events(batch):
     return _create_events(
         [f"flood-{batch // 8}"], [f"flood-{batch}-{index}-".ljust(250, "x") for index in range(40_000)]
     )
+
+
+def _find_ring_neighbor(prefix, user_id):
+    """Return an ID that starts with `prefix`, and has the slot and the ring partition of `user_id`."""
+    mask, user_hash = 0xFF << 56 | 0xF, hash_text(user_id)
+    candidates = (f"{prefix}-{number}" for number in itertools.count())
+    return next(candidate for candidate in candidates if (hash_text(candidate) ^ user_hash) & mask == 0)
+
+
+@functools.cache
+def get_witnesses(index):
+    """The first two users share a ring partition, and the others have random ones. Only even ranks have a history."""
+    user_ids = [f"witness-{index}-{rank}" for rank in range(8)]
+    return [user_ids[0], _find_ring_neighbor(user_ids[1], user_ids[0]), *user_ids[2:]]
+
+
+def generate_witness_history(index):
+    return _create_events(get_witnesses(index)[::2], [f"witness-item-{index}"])
+
+
+def generate_witness_events(index):
+    return _create_events(get_witnesses(index), [WITNESSED_ITEM], 1)
+
+
+def generate_wrap_events(user_id):
+    """Return 80 kB of ring entries for the partition of `user_id`."""
+    item_ids = [f"wrap-item-{number % 40}" for number in range(4000)]
+    return _create_events([_find_ring_neighbor(f"wrap-{user_id}", user_id)], item_ids)
 
 
 def parse_dated_key(key):

@@ -28,6 +28,7 @@ class Node:
         self.zone = self.config.node.zone
         self.command = [*_COMMAND, "node", self.role, "--config", config_path, "--supervised"]
         self.process = self.environment = None
+        self.event_delay_path = log_directory / f"{self.name}.delay"  # See patched_server.py.
         self.exit_times = []  # Of the exits that no fault has requested.
         self._log_path = log_directory / f"{self.name}.log"
 
@@ -85,6 +86,14 @@ class Deployment:
 
     def get_zone_nodes(self, zone):
         return [node for node in self.nodes if node.zone == zone]
+
+    def patch_servers(self, **variables):
+        """Start the servers through patched_server.py, with the environment `variables`."""
+        for node in self.get_nodes("server"):
+            node.command[node.command.index("-m") + 1] = "tests.faults.patched_server"
+            texts = {name: str(value) for name, value in variables.items()}
+            node.environment = {**(node.environment or os.environ), **texts}
+            node.environment["EVENT_DELAY_PATH"] = str(node.event_delay_path)
 
     @contextlib.asynccontextmanager
     async def run_nodes(self):

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import click
 import uvloop
 
+from tests.faults.backlogs import delay_events
 from tests.faults.campaign import create_isolated_deployment
 from tests.faults.cluster_faults import (
     kill_shard,
@@ -34,6 +35,7 @@ from tests.faults.scenario import Step, run_scenario
 from tests.faults.swaps import force_swaps
 from tests.faults.verdicts import check_history
 from tests.faults.workload import BusyWorkload, Workload
+from tests.faults.wraps import RING_BYTES, WrapWorkload
 from tests.faults.write_paths import WriteIdWorkload
 
 
@@ -255,6 +257,46 @@ MUTATIONS = {
         node_groups=WORKER,
         has_swaps=True,
     ),
+    "unflagged_wrap": Mutation(
+        "lost_events",
+        "retrieval/scoring/ranking.py",
+        " or has_lost_events(request.profile)",
+        "",
+        node_groups=WORKER,
+        create_workload=WrapWorkload,
+    ),
+    "flagged_wrap_of_others": Mutation(
+        "kept_events",
+        "roles/server/feed/live_feed.py",
+        "self._is_obsolete = chunk.is_obsolete",
+        "self._is_obsolete = chunk.is_obsolete or self.fill_monitor.has_lost_events()",
+        node_groups=WORKER,
+        create_workload=WrapWorkload,
+    ),
+    "no_build_after_wrap": Mutation(
+        "wrap_recovery",
+        "roles/server/versions/build_requests.py",
+        "feed.fill_monitor.needs_build() or ",
+        "",
+        node_groups=WORKER,
+        create_workload=WrapWorkload,
+    ),
+    "unflagged_deletion_after_wrap": Mutation(
+        "removals",
+        "live/table_writer.py",
+        'bool((fields["flags"] & TRUNCATED).any())',
+        "False",
+        node_groups=WORKER * 2,
+        create_workload=WrapWorkload,
+    ),
+    "event_after_passing_deletion": Mutation(
+        "deleted_users",
+        "log/tail/subscription.py",
+        "if part.tombstones is not self._tombstones.snapshot:",
+        "if False:",
+        fault=delay_events,
+        node_groups=ALL_SERVERS * 2,
+    ),
 }
 
 
@@ -263,6 +305,10 @@ def count_violations(directory, mutation):
     deployment = create_isolated_deployment(directory, mutation.config_name, has_zones=mutation.has_zones)
     if mutation.has_swaps:
         force_swaps(deployment)
+    if mutation.create_workload is WrapWorkload:
+        deployment.patch_servers(RING_BYTES=RING_BYTES)
+    if mutation.fault is delay_events:
+        deployment.patch_servers(HAS_BACKLOGS=True)
     steps = [
         Step([(mutation.fault, node) for node in deployment.nodes if node.name in names], 22)
         for names in mutation.node_groups

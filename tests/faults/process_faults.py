@@ -10,8 +10,11 @@ from pathlib import Path
 
 import psutil
 
+from tests.support.child_processes import find_child
+
 _MIN_SNAPSHOT_AGE = 5
 _SLOW_PAUSE_SECONDS = (0.05, 0.45)
+_INGEST_KILL_INTERVAL = (1, 6)  # Some kills precede the first write of the new process.
 _SCRUB_SECONDS = 10  # Two maintenance passes, each of which verifies all of a small log.
 
 
@@ -66,6 +69,38 @@ async def pause_one_process(node, generator):
     yield
     with contextlib.suppress(psutil.NoSuchProcess):  # Its node may have replaced it.
         process.resume()
+
+
+def _signal_ingest_process(node, signal_number):
+    with contextlib.suppress(ValueError, psutil.NoSuchProcess):  # Its node is replacing it.
+        find_child(psutil.Process(node.process.pid), "ingest_process").send_signal(signal_number)
+
+
+@contextlib.asynccontextmanager
+async def kill_ingest_process(node, generator):
+    """Kill it repeatedly, after a pause in which writes reach it."""
+
+    async def repeat_kills():
+        while True:
+            for _ in range(generator.randrange(10)):  # Each short run advances the pending commits by some steps.
+                _signal_ingest_process(node, signal.SIGSTOP)
+                await asyncio.sleep(0.1)
+                _signal_ingest_process(node, signal.SIGCONT)
+                await asyncio.sleep(0.002)
+            _signal_ingest_process(node, signal.SIGKILL)
+            await asyncio.sleep(generator.uniform(*_INGEST_KILL_INTERVAL))
+
+    task = asyncio.create_task(repeat_kills())
+    yield
+    task.cancel()
+    _signal_ingest_process(node, signal.SIGCONT)
+
+
+@contextlib.asynccontextmanager
+async def pause_ingest_process(node, _generator):
+    _signal_ingest_process(node, signal.SIGSTOP)
+    yield
+    _signal_ingest_process(node, signal.SIGCONT)
 
 
 async def _remove_contents(directory):

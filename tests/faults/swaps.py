@@ -35,8 +35,7 @@ class SwapStep(NamedTuple):
 
 def force_swaps(deployment):
     deployment.has_swaps = True
-    for node in deployment.get_nodes("server"):
-        node.command[node.command.index("-m") + 1] = "tests.faults.swapping_server"
+    deployment.patch_servers(HAS_SWAPS=True)
 
 
 async def _read_snapshots(deployment):

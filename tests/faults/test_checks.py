@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.faults import availability_checks, checker, content_checks
+from tests.faults import availability_checks, checker, content_checks, wrap_checks
 from tests.faults.history import Operation
 from tests.faults.mutations import MUTATIONS, SOURCE_DIRECTORY
 from tests.faults.routes import summarize_response
@@ -230,6 +230,21 @@ def test_library_must_be_served_without_one_zone(offset, is_valid):
 def test_stopping_shard_must_be_handed_over(result, is_valid):
     fault, read = create_fault("stop_shard server-0", 10, 20), create_operation("u2i2i", 0, 18, result)
     assert is_accepted(availability_checks.check_handover, fault, read) == is_valid
+
+
+@pytest.mark.parametrize("is_flagged", [False, True])
+@pytest.mark.parametrize("check", [wrap_checks.check_lost_events, wrap_checks.check_kept_events])
+def test_only_a_response_that_lacks_an_event_has_the_flag(check, is_flagged):
+    has_item = check is wrap_checks.check_kept_events
+    read = create_operation("witness", "0:user", 12, {"has_item": has_item, "pool_degraded": is_flagged})
+    assert is_accepted(check, create_write("witness_events", 0, 10, 2), read) == (has_item != is_flagged)
+
+
+@pytest.mark.parametrize(("end_time", "result", "is_valid"), [(30, {}, True), (90, {}, False), (30, None, False)])
+def test_build_must_follow_a_wrap(end_time, result, is_valid):
+    wait = create_operation("wrap_recovery", 2, 10, result, end=end_time)
+    fault = create_fault("delete_after_wrap server-all", 9, end_time, recovered_at=end_time)
+    assert is_accepted(wrap_checks.check_wrap_recovery, fault, wait) == is_valid
 
 
 def test_check_without_a_case_fails_unless_it_is_optional():

@@ -2,12 +2,12 @@
 
 from typing import NamedTuple
 
-from tests.faults import availability_checks, checker, content_checks
+from tests.faults import availability_checks, checker, content_checks, wrap_checks
 from tests.faults.history import select_successes
 
 CHECKS = tuple(
     check
-    for module in (checker, availability_checks, content_checks)
+    for module in (checker, availability_checks, content_checks, wrap_checks)
     for name, check in vars(module).items()
     if name.startswith("check_")
 )
@@ -35,6 +35,8 @@ def list_failures(history, verdicts, optional_names=()):
     optional_names = {*optional_names, "handover", "storage_outage", "zone_loss"}  # Few scenarios have such faults.
     if not any(operation.kind == "identified_write" for operation in history):
         optional_names.add("write_ids")
+    if not any(operation.kind == "wrap" for operation in history):
+        optional_names.update(("lost_events", "kept_events", "wrap_recovery"))
     if not select_successes(history, "start"):
         optional_names.update(_SCENARIO_CHECK_NAMES)
     failures = []
