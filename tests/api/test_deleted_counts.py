@@ -42,3 +42,22 @@ def test_deletion_subtracts_no_event_that_precedes_the_takeover_of_a_counter(mon
     recommender.delete_users(deleted_ids)
     scores = get_scores(recommender)
     assert scores.get("trend", 0) == pytest.approx(scores["reference"], rel=1e-4)
+
+
+def test_deleting_many_live_users_sets_no_flag_while_a_fifth_remains():
+    recommender, user_ids = fit_events([]), list_ids("live", 150_000)
+    recommender.send_events(create_events(user_ids, ["trend"]) + create_events(user_ids[:30_000], ["reference"]))
+    for start in range(30_000, len(user_ids), 10_000):
+        recommender.delete_users(user_ids[start : start + 10_000])
+    scores = get_scores(recommender)
+    assert scores["trend"] == pytest.approx(scores["reference"], rel=0.05)
+
+
+def test_rounding_errors_of_alternating_events_and_deletions_cancel():
+    recommender, user_ids = fit_events([]), list_ids("live", 40_000)
+    recommender.send_events(create_events(user_ids, ["trend"]) + create_events(user_ids, ["reference"]))
+    for user_id in list_ids("deleted", 1000):
+        recommender.send_events(create_events([user_id], ["trend"]))
+        recommender.delete_users([user_id])
+    scores = get_scores(recommender)
+    assert scores["trend"] == pytest.approx(scores["reference"], rel=0.005)

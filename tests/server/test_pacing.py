@@ -136,3 +136,16 @@ async def test_busy_server_frees_as_much_as_the_next_load_allocates(steps):
     await download
     allocator.release_file(next_file)
     await allocator.finish_releases()
+
+
+@use_virtual_time
+async def test_mapped_file_does_not_delay_the_release_of_later_ones():
+    allocator, mapped_file = create_file(await create_pacer(is_busy=True))
+    memory, later_file = map_aligned_file(mapped_file.path, writable=False), allocator.create_file("later")
+    later_file.path.write_bytes(b"\1" * (4 << 20))
+    with later_file.path.open("rb") as later_content:
+        for file in (mapped_file, later_file):
+            allocator.release_file(file)
+        await asyncio.sleep(10)
+        assert memory.all() and not later_content.read(1)
+    await allocator.finish_releases()

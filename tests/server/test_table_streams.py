@@ -1,6 +1,7 @@
 """The choice of a stream's source among the replicas of another shard, and the limit on its bytes."""
 
 import asyncio
+import contextlib
 from unittest.mock import Mock
 
 import pytest
@@ -165,3 +166,45 @@ async def test_words_are_converted_to_the_receivers_clock(cluster, skew_ms):
     await sender.apply_log([], 2)
     for options in {}, {"seed_items": [b"seed"]}:
         assert get_response(receiver, **options) == get_response(sender, **options)
+
+
+async def test_delayed_handshake_does_not_shift_the_times(cluster, monkeypatch):
+    async def serve_after_delay(*arguments):
+        sender.now_ms = receiver.now_ms = NOW_MS + 50_000
+        await serve_subscriber(*arguments)
+
+    serve_subscriber, sender = table_sender.TableSender.serve_subscriber, await cluster.start_server(1)
+    monkeypatch.setattr(table_sender.TableSender, "serve_subscriber", serve_after_delay)
+    await sender.apply_log([create_chunk(["trend"], 1, SECOND_SHARD_USERS)], 1)
+    receiver = await cluster.start_server(0)
+    await receiver.wait_for_streams(1)
+    assert receiver.feed.exchange._streams[0]._clock_difference == 0
+
+
+async def test_paused_subscriber_does_not_retain_a_closed_sender(cluster):
+    """Its handler would keep the version's live state mapped."""
+    server = await cluster.start_server(1)
+    await server.apply_log([], 1)
+    sender, (reader, writer) = (
+        server.feed.exchange._sender,
+        await asyncio.open_connection("127.0.0.1", server.http.port),
+    )
+    with contextlib.closing(writer):
+        writer.write(
+            f"GET {table_sender.TABLES_PATH}?version=1&shard=1 HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\n"
+            f"Connection: upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {'A' * 22}==\r\n\r\n".encode()
+        )
+        await reader.readuntil(b"\r\n\r\n")
+        (subscriber,) = sender.subscribers
+        subscriber.frames.append(bytes(64 << 20))  # It exceeds the buffers of a socket.
+        subscriber.has_frames.set()
+
+        async def is_blocked():
+            return subscriber.transport.get_write_buffer_size()
+
+        async def has_no_subscriber():
+            return not sender.subscribers
+
+        await wait_until_async(is_blocked, "a full socket")
+        await server.feed.close()
+        await wait_until_async(has_no_subscriber, "the end of the handler")

@@ -17,7 +17,7 @@ from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
 from tests.server import test_live_feed
 from tests.server.test_live_feed import SECOND_SHARD_USERS, USERS, create_chunk
 from tests.support.live_events import NOW_MS, create_deletions, create_events, create_hides
-from tests.support.retrieval_reference import ReferenceEngine
+from tests.support.retrieval_reference import ReferenceEngine, get_queue_position
 from tests.support.serving_files import Graph, write_graph
 from tests.support.waiting import wait_until_async
 
@@ -165,11 +165,17 @@ async def test_responses_equal_those_of_a_log_without_the_deleted_users(cluster,
     user_items = {user_id: {row[0] for row in histories.get(user_id, [])} for user_id in simulation.user_ids}
     for event in events:
         user_items[event["user_id"]].add(event["item_id"])
+    # A deleted user may have replaced the entries at these positions (journal-32). All others must remain.
+    positions = {get_queue_position(user_id, role) for user_id, _ in simulation.deletions for role in range(3)}
+    kept_pairs = {cell[1:3] for (_, position), cell in reference.queue_cells.items() if position not in positions}
+    assert kept_pairs
     for server in simulation.read_offsets:
         await server.wait_for_streams(simulation.offset)
         response = get_response(server, sources=FALLBACK)
         assert not response["pool_degraded"]
         reference.check_response(Request(sources=FALLBACK), json.dumps(response), NOW_MS)
+        for seed_id, item_id in kept_pairs:
+            assert item_id in get_response(server, seed_items=[seed_id.encode()], sources=U2I2I)["items"]
         for item_id in ITEM_IDS[:8]:
             neighbors = set().union(*(items for items in user_items.values() if item_id in items))
             for source, expected in (U2I2I, neighbors), (U2U2I, live_items):

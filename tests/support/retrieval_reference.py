@@ -170,6 +170,10 @@ class LiveUser:
     activity_period: int = 0
 
 
+def get_queue_position(user_id, role):
+    return 8 * (hash_id(user_id) >> 60) + (hash_id(user_id) % 2**32 // 256 + role) % 8
+
+
 class ReferenceEngine:
     def __init__(self, manifest, directory, pool_window=900):
         self.manifest, self.ranking = manifest, manifest.ranking
@@ -250,8 +254,7 @@ class ReferenceEngine:
         )
         pairs = [(source, item_id, role) for role, source in zip((0, 1), previous, strict=False)]
         for source, target, role in [(item_id, source, 2) for source, *_ in pairs[:1]] + pairs:
-            position = 8 * (hash_id(user_id) >> 60) + (owner // 64 + role) % 8
-            cell, stamp = (self._get_queue(source), position), (time_ms // 1000, owner)
+            cell, stamp = (self._get_queue(source), get_queue_position(user_id, role)), (time_ms // 1000, owner)
             if cell not in self.queue_cells or stamp >= self.queue_cells[cell][0]:
                 self.queue_cells[cell] = stamp, source, target, math.ceil(level * (1, 13 / 16, 1 / 2)[role])
 
