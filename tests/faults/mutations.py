@@ -290,7 +290,7 @@ MUTATIONS = {
         create_workload=WrapWorkload,
     ),
     "event_after_passing_deletion": Mutation(
-        "deleted_users",
+        "deleted_ids",
         "log/tail/subscription.py",
         "if part.tombstones is not self._tombstones.snapshot:",
         "if False:",
