@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import shutil
 import signal
 import sys
 import time
@@ -15,16 +16,18 @@ from coengage import CoengageError
 from coengage.evaluation.synthetic import Population
 from tests.support.version_traffic import repeat_in_threads
 
-counts = Counter()
+counts, baseline_seconds = Counter(), 0
 
 
 def inject_fault(fault):
-    time.sleep(random.uniform(3, 12))
+    time.sleep(random.uniform(0.1, 0.7) * baseline_seconds)
     name = random.choice(cluster.get_nodes("worker"))["name"]
     counts[fault] += 1
     with contextlib.suppress(ProcessLookupError):
-        if fault == "kill":
+        if fault in ("kill", "erase"):
             cluster.signal_node(name, signal.SIGKILL)
+            if fault == "erase":
+                shutil.rmtree(cluster.data_directory / name / "files", ignore_errors=True)
             time.sleep(20)
         for _ in range({"pause": 1, "slow": 100}.get(fault, 0)):
             cluster.signal_node(name, signal.SIGSTOP)
@@ -47,7 +50,7 @@ with (
     population = Population(300_000)
     for chunk in range(population.chunk_count):
         client.send_events(population.generate_chunk(chunk, 1_700_000_000_000), backfill=True)
-    for fault in None, None, "kill", "pause", "slow", "kill":
+    for fault in None, None, "pause", "slow", *["kill", "erase", "erase"] * 3:
         start_time = time.monotonic()
         with repeat_in_threads(lambda _, fault=fault: fault and inject_fault(fault)):
             try:
@@ -55,4 +58,5 @@ with (
             except CoengageError as error:
                 print("the build failed:", error)
             seconds = time.monotonic() - start_time
+        baseline_seconds = baseline_seconds if fault else seconds
         print(fault, f"{seconds:.0f} s", client.get_status()["version"], summarize_graph(), dict(counts), flush=True)
