@@ -30,6 +30,9 @@ SPREAD_BYTE_RATE, _REGROUP_DELAY = 32e6, 10.0
 _SPREAD_MESSAGE_BYTES = 500_000  # A larger request gains little from a shared commit, so it is spread at any rate.
 # A relay sends empty messages while it works, so that an etcd election doesn't make all servers fail over.
 _SILENCE_TIMEOUT = 1.8 * HEARTBEAT_INTERVAL
+# An empty message announces a larger request, so that the relay sends them while that arrives. If a busy network counted
+# as silence, each request would be sent again to the next relay, and make the network busier.
+_ANNOUNCED_BYTES = 64 << 10
 # The timeout after a failover is longer: the next relay is probably slow only because it has gained servers.
 _SECOND_SILENCE_TIMEOUT = 1.5
 _ATTEMPT_TIMEOUT = 4.5  # Per relay. It exceeds the relay's etcd timeout, so that a refusal arrives with its cause.
@@ -89,11 +92,12 @@ class _Connection:
         transfer_seconds = len(message) / _MIN_BYTES_PER_SECOND
         try:
             async with asyncio.timeout(min(deadline - read_clock(), _ATTEMPT_TIMEOUT + transfer_seconds)):
-                async with asyncio.timeout(silence_timeout + transfer_seconds):
-                    await self.socket.send_bytes(message)
-                    response = await self.socket.receive_bytes()
-                while not response:
-                    response = await self.socket.receive_bytes(timeout=silence_timeout)
+                if len(message) > _ANNOUNCED_BYTES:
+                    await self.socket.send_bytes(b"")
+                    await self.socket.receive_bytes(timeout=silence_timeout)
+                await self.socket.send_bytes(message)
+                while not (response := await self.socket.receive_bytes(timeout=silence_timeout + transfer_seconds)):
+                    transfer_seconds = 0
         except (aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError) as error:
             logger.info("log relay failed", url=self._url, error=repr(error))
             self.task = asyncio.create_task(self._replace_socket(self.socket))

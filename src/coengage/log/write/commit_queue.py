@@ -19,6 +19,7 @@ MAX_QUEUED_BYTES = 64 << 20
 _SMALL_BATCH_BYTES, _SMALL_BATCH_HEADROOM = 16 << 10, 1.25  # Larger batches are refused first.
 _FULL_GROUP_BYTES = 1 << 20  # A group of this size outweighs a commit's fixed cost, so it is committed at once.
 BACKLOG_BYTES = 2 * _FULL_GROUP_BYTES
+_TARGET_COMMIT_SECONDS = 1.0
 
 logger = structlog.get_logger(__name__)
 
@@ -83,10 +84,12 @@ class CommitQueue(ABC):
     def __init__(self, max_batch_age: float) -> None:
         self._max_batch_age = max_batch_age
         self._group = Group()
+        self._max_queued_bytes: float = MAX_QUEUED_BYTES
 
     def append(self, table: pa.Table, row_range: range, byte_count: int, origin: WriteOrigin) -> asyncio.Future[int]:
         group = self._group
-        if group.byte_count >= MAX_QUEUED_BYTES * (_SMALL_BATCH_HEADROOM if byte_count <= _SMALL_BATCH_BYTES else 1):
+        headroom = _SMALL_BATCH_HEADROOM if byte_count <= _SMALL_BATCH_BYTES else 1
+        if group.byte_count >= self._max_queued_bytes * headroom:
             raise UnavailableError(f"ingest is overloaded: {group.byte_count} bytes are waiting for a commit")
         group.batches.append(Batch(table, row_range, byte_count, origin, asyncio.Future()))
         group.byte_count += byte_count
@@ -118,6 +121,16 @@ class CommitQueue(ABC):
             except Exception as error:
                 logger.warning("log commit failed", error=repr(error))
                 group.set_outcome(error)
+
+    def _limit_queue(self, byte_count: int, seconds: float) -> None:
+        """Admit only what a commit can save in _TARGET_COMMIT_SECONDS, after `byte_count` bytes took `seconds`.
+
+        Otherwise a slow commit makes the next group larger and slower, until every commit times out.
+        """
+        limit = 2 * self._max_queued_bytes
+        if seconds > _TARGET_COMMIT_SECONDS:
+            limit = byte_count * _TARGET_COMMIT_SECONDS / seconds
+        self._max_queued_bytes = min(max(limit, BACKLOG_BYTES), MAX_QUEUED_BYTES)
 
     async def _wait_until_due(self, group: Group) -> None:
         await group.is_nonempty.wait()

@@ -234,10 +234,13 @@ class _LiveQueue(CommitQueue):
             await self._defer_locked_batches(group)
         while batches := self._remove_finished(group.batches):
             write = await _encode_events(self._config, batches, SLOT_COUNT)
+            start_time = read_clock()
             try:
                 offset = await self._send_to_relay(sender, group, write, batches, checked_revision)
             except CommitRejectedError:  # Garbage collection may have ended the epoch.
                 offset = await self._send_to_relay(sender, group, write, batches, checked_revision)
+            finally:
+                self._limit_queue(group.byte_count, read_clock() - start_time)
             if offset:
                 group.set_outcome(offset)
                 return

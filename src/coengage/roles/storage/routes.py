@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+import aiohttp
 import msgspec
 from aiohttp import web
 
@@ -67,12 +69,17 @@ def _create_relay_route(
 
     async def handle_connection(http_request: web.Request) -> web.StreamResponse:
         socket = web.WebSocketResponse(compress=False, max_msg_size=0)
-        with contextlib.suppress(OSError):  # The connection closes, and the server asks the next relay.
+        send_heartbeat = functools.partial(socket.send_bytes, b"")
+        # The connection closes, and the server asks the next relay.
+        with contextlib.suppress(OSError, aiohttp.WSMessageTypeError):
             await socket.prepare(http_request)
-            async for message in socket:
-                data = await run_with_heartbeats(answer_message(message.data), lambda: socket.send_bytes(b""))
-                traffic.record_bytes(len(message.data) + len(data))
-                await socket.send_bytes(data)
+            while True:
+                if not (request := await socket.receive_bytes()):  # It announces a large request.
+                    await send_heartbeat()
+                    request = await run_with_heartbeats(socket.receive_bytes(), send_heartbeat)
+                response = await run_with_heartbeats(answer_message(request), send_heartbeat)
+                traffic.record_bytes(len(request) + len(response))
+                await socket.send_bytes(response)
         return socket if socket.prepared else web.Response()  # aiohttp can't close it after a failed handshake.
 
     return web.get(path, handle_connection)
