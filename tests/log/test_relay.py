@@ -1,9 +1,11 @@
 import asyncio
+import copy
 import math
 from unittest.mock import AsyncMock
 
 import aiohttp
 import msgspec
+import pyarrow as pa
 import pytest
 
 from coengage.core.errors import UnavailableError
@@ -12,7 +14,8 @@ from coengage.log.metadata.epoch import start_epoch
 from coengage.log.relay.channel import APPEND_PATH, AppendResponse, RelayChannel
 from coengage.log.relay.service import AppendRelay
 from coengage.log.tail.poller import EtcdPoller
-from coengage.log.write.commit_queue import BACKLOG_BYTES
+from coengage.log.write.commit_queue import BACKLOG_BYTES, MAX_QUEUED_BYTES, Group
+from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.quorum import QuorumUploader
 from coengage.log.write.writer import LogWriter
 from coengage.transport.cluster_clock import ClusterClock
@@ -154,3 +157,47 @@ async def test_backlog_passes_a_slow_request_through_another_relay(log, monkeypa
     is_released.set()
     assert offsets == sorted(set(offsets)) and offsets[-1] < await delayed_append
     assert [segment.row_count for segment in (await read_catalog(log.etcd)).event_segments] == [len(events)] * 3 + [1]
+
+
+async def test_large_request_on_a_slow_network_is_sent_to_one_relay(log, monkeypatch):
+    await log.append_events(1)
+    send_bytes, sizes = aiohttp.ClientWebSocketResponse.send_bytes, []
+
+    async def send_slowly(socket, message):
+        if message:
+            sizes.append(len(message))
+            await asyncio.sleep(2)
+        await send_bytes(socket, message)
+
+    monkeypatch.setattr(aiohttp.ClientWebSocketResponse, "send_bytes", send_slowly)
+    await log.append_events(30_000)
+    assert len(sizes) == 1
+    assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_queue_admits_less_after_a_slow_commit_and_recovers(log, monkeypatch):
+    events, send_request = pa.table({}), RelayChannel.send_request
+
+    def count_admitted_bytes():
+        queue = copy.copy(log.writer._live_queue)
+        queue._group = Group()
+        with pytest.raises(UnavailableError, match="overloaded"):
+            while True:
+                queue.append(events, range(0), 1 << 20, WriteOrigin())
+        return queue._group.byte_count
+
+    async def send_slowly(*arguments):
+        await asyncio.sleep(1.1)
+        return await send_request(*arguments)
+
+    assert count_admitted_bytes() == MAX_QUEUED_BYTES
+    with monkeypatch.context() as patch:
+        patch.setattr(RelayChannel, "send_request", send_slowly)
+        await log.append_events(10)
+    assert count_admitted_bytes() == BACKLOG_BYTES
+
+    async def has_recovered():
+        await log.append_events(10)
+        return count_admitted_bytes() == MAX_QUEUED_BYTES
+
+    await wait_until_async(has_recovered, "the full queue")

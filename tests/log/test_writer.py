@@ -107,6 +107,7 @@ async def test_a_minority_of_copies_is_never_committed(log, monkeypatch):
 
 async def test_overload_refuses_whole_batches(log, monkeypatch):
     monkeypatch.setattr(commit_queue, "MAX_QUEUED_BYTES", 10_000)
+    await log.append_events(1)  # A commit applies the limit.
     outcomes = await asyncio.gather(*(log.append_events(100) for _ in range(10)), return_exceptions=True)
     assert isinstance(outcomes[0], int) and "overloaded" in str(outcomes[-1])
     assert await log.read_all_rows() == log.get_expected_rows()

@@ -30,8 +30,8 @@ SPREAD_BYTE_RATE, _REGROUP_DELAY = 32e6, 10.0
 _SPREAD_MESSAGE_BYTES = 500_000  # A larger request gains little from a shared commit, so it is spread at any rate.
 # A relay sends empty messages while it works, so that an etcd election doesn't make all servers fail over.
 _SILENCE_TIMEOUT = 1.8 * HEARTBEAT_INTERVAL
-# An empty message announces a larger request, so that the relay sends them while that arrives. If a busy network counted
-# as silence, each request would be sent again to the next relay, and make the network busier.
+# An empty message announces a larger request, so that the relay sends them while that arrives. If a busy network
+# counted as silence, each request would be sent again to the next relay, and make the network busier.
 _ANNOUNCED_BYTES = 64 << 10
 # The timeout after a failover is longer: the next relay is probably slow only because it has gained servers.
 _SECOND_SILENCE_TIMEOUT = 1.5
