@@ -45,6 +45,15 @@ async def run_isolated(coroutine: Coroutine[Any, Any, Result]) -> Result:
     return task.result()
 
 
+async def run_to_completion(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Defer a cancellation until `coroutine` has ended."""
+    task = asyncio.create_task(coroutine)
+    try:
+        await asyncio.shield(task)
+    finally:
+        await asyncio.wait([task])
+
+
 async def wait_for_event(event: asyncio.Event, timeout: float) -> None:
     """Return when `event` is set, or after `timeout` seconds."""
     with contextlib.suppress(TimeoutError):

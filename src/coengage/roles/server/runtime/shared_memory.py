@@ -34,11 +34,17 @@ class SharedFile:
     def get_allocated_size(self) -> int:
         return 512 * os.fstat(self.descriptor).st_blocks
 
-    def shrink_unless_mapped(self, size: int) -> int | None:
-        """Truncate to the next lower multiple of `size`, and return the bytes freed, or None if it is mapped."""
+    def lock_unless_mapped(self) -> bool:
+        """Return whether no process maps the file. From then on, none can."""
         try:
             fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
+            return False
+        return True
+
+    def shrink_unless_mapped(self, size: int) -> int | None:
+        """Truncate to the next lower multiple of `size`, and return the bytes freed, or None if it is mapped."""
+        if not self.lock_unless_mapped():
             return None
         allocated_size = self.get_allocated_size()
         os.ftruncate(self.descriptor, (os.fstat(self.descriptor).st_size - 1) // size * size)

@@ -12,6 +12,7 @@ from coengage.roles.server.runtime.shared_memory import SharedFile
 
 MIN_RELEASE_BYTE_RATE = 8e6
 _RELEASE_INTERVAL = 0.05
+_UNMAP_TIMEOUT = 30.0  # A paused request process is replaced within this time.
 
 
 class SharedFileAllocator:
@@ -34,14 +35,22 @@ class SharedFileAllocator:
             self._release_task = asyncio.create_task(self._release_files())
 
     async def finish_releases(self) -> None:
+        """Return once the released files' memory is free. Closing a file that a process still maps frees none."""
+        deadline = (loop := asyncio.get_running_loop()).time() + _UNMAP_TIMEOUT
+        while not all(file.lock_unless_mapped() for file in self._released_files) and loop.time() < deadline:
+            await asyncio.sleep(_RELEASE_INTERVAL)
+        await self._close_released_files()
+
+    async def _close_released_files(self) -> None:
         await asyncio.gather(*map(self._close_file, list(self._released_files)))
 
     async def _release_files(self) -> None:
         try:
-            await self._release_gradually()
-        finally:
             while self._released_files:  # Another file may be released meanwhile.
+                await self._release_gradually()
                 await self.finish_releases()
+        finally:
+            await self._close_released_files()
 
     async def _release_gradually(self) -> None:
         """Free at the files' rates plus that of the downloads, and faster if the size of all files would grow."""

@@ -11,7 +11,7 @@ from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.manifest import Manifest
 from coengage.core.memory_division import MemoryDivision
 from coengage.core.slots import get_shard_slots
-from coengage.core.tasks import cancel_tasks
+from coengage.core.tasks import cancel_tasks, run_to_completion
 from coengage.live.version_size import estimate_version_bytes
 from coengage.log.tail.subscription import Subscription
 from coengage.log.tail.tailer import LogTailer
@@ -77,10 +77,15 @@ class VersionLoader:
         live = self._live_files[image_path]
         limits = self._memory.get_live_limits(estimate_version_bytes(manifest, shard))
         files = VersionLocation(version, manifest, shard, image_path, live.state.path, live.freshness.path, limits)
+        # A cancelled thread would keep the version mapped, and so would the traceback of the cancellation.
+        await run_to_completion(self._open_version(files, live.clock))
+
+    async def _open_version(self, files: VersionLocation, clock: SteadyClock) -> None:
+        version, image_path = files.version, files.files_path
         if image_path not in self._feeds:
             # This process goes first, so that the request processes find the kernels in the disk cache.
             writable = await open_version(files, self._config)
-            resources = self._resources._replace(clock=live.clock)
+            resources = self._resources._replace(clock=clock)
             self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, resources)
         self._image_paths[version] = image_path
         self._feeds[image_path].exchange.accept_subscribers(version)  # A peer that gets 404 does not wait for it.
