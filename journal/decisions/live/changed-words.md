@@ -47,9 +47,11 @@ All ran on a machine whose other work kept the load between 40 and 130, so the t
 | Before: 32 bytes per event | 144 | 14 |
 | A snapshot: MB, of which the pool; the sender's and the receiver's seconds | 78, 49; 0.2, 0.3 | 39, 18; 0.2, 0.5 |
 
-**At the reference rate, a server pays more than before:** an event changes about six words, and a part's sum reads all shards' parts. The benchmark overstates that sum, because every shard
+**At the reference rate, that limit cost more than the activity log:** an event changes about six words, and a part's sum reads all shards' parts. The benchmark overstates that sum, because every shard
 has the same items. With different cold items it took 0.44 cores. The limit for a stored word is one overlapped cache miss, about 10 ns. Stores take about 35, and translating keys as much again.
 With all 900M users active, queues overflow, and the pool alone took 78 to 84 MB/s, and 231 MB in a snapshot.
+
+With the final limit of 16 MB/s and 10 shards, at a load near 30, a server took 0.59 cores and received 65 MB/s at 5M events/s, and 0.20 cores and 16 MB/s at 463,000.
 
 Deleting 161,000 of globo's users took 0.7 CPU-s instead of 2.1, and 1.5 instead of 11.4 summed over 8 shards. The declared tables of the reference graph in 20 shards fell from 13.2 to under 4.8 GiB.
 With 1.7M items in 2 shards, they rose by 17 MiB.
@@ -65,8 +67,8 @@ The last column imitates a catalog of millions of items. It costs 1.8% on kuaira
 
 Two fault campaigns at a79cb27b had no violation: 12 faults of servers (seed 101, 104,107 operations), and 8 during swaps of 8 servers (seed 13, 94,749 operations, no case of `shard_isolation`).
 
-`benchmarks.server_faults` at 100,000 events/s flagged 0% with a paused server, and 0, 7.8 and 32.5% with one that was five times slower. A run without a fault flagged 25%, and in the one flagged
-run whose logs were kept, all servers also lagged the log. So these runs show only that the hedge works. The share needs a quiet machine.
+`benchmarks.server_faults`, at 100,000 or 200,000 events/s, flagged 0, 0, 0 and 49% with a paused server, and 0, 0, 0, 7.8, 33 and 54% with one that was five times slower. A run without
+a fault flagged 25%. In the one flagged run whose logs were kept, all servers also lagged the log. So the hedge works, but the share needs a quiet machine, and the flagged runs are not explained.
 
 ## Options and wrong guesses
 
@@ -103,4 +105,5 @@ run whose logs were kept, all servers also lagged the log. So these runs show on
 
 - A receiver's bytes and CPU still grow with the rate of pool words: 12 bytes per event, and more when queues overflow.
 - A source that goes silent leaves a gap as long as the pool's snapshot. At the reference size, that may exceed `pool_max_lag` on its subscribers. This was not measured.
+- At the reference rate, counters and item queues already exceed their bytes. By their sizes, other shards' changes then trail by about 10 and 30 s. The effect on recall was not measured.
 - The pool's overflow blocks are allocated on first use, so they are bounded but not part of the declared tables.
