@@ -9,6 +9,7 @@ import pytest
 from coengage.build.pipeline import STAGE_SHARES
 from coengage.config import Config
 from coengage.core.aggregates import RetentionRule, StoredAggregates
+from coengage.etcd.membership import Members
 from coengage.publication.progress import StageProgress
 from coengage.publication.records import BuildInputs
 from coengage.roles.controller import build_runner
@@ -47,6 +48,7 @@ def create_runner(monkeypatch, stage_names, cached_names=()):
         "WorkerDisks": lambda *_: AsyncMock(),
         "read_clock": clock,
         "list_nodes": AsyncMock(),
+        "read_members": AsyncMock(return_value=Members([], [])),
         "encode_record": lambda record: record,
         "decode_record": lambda record, _: record,
     }
