@@ -27,7 +27,7 @@ def load_runs(coefficients):
         parts = Workload(**run["workload"]), Machine(**run.get("machine", {})), layout
         yield (
             name,
-            create_scenario(run.get("known", {}), *parts, run.get("live_seconds", 0), coefficients),
+            create_scenario(run.get("known", {}), *parts, coefficients),
             run["measured"],
         )
 

@@ -16,11 +16,12 @@ from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.pipeline import build_graph
 from coengage.config import parse_config
 from coengage.evaluation.synthetic import Population
+from coengage.live.users import read_ring_ends
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.routing import pack_requests
 
 LIVE_EVENTS_PER_SECOND = 30_000
-LIVE_SECONDS = 60, 240, 960
+REQUEST_SECOND, LIVE_SECONDS = 60, 960  # By the end, every user has had a session.
 
 
 class RecordingStore(LocalStore):
@@ -62,26 +63,24 @@ def measure_request_seconds(engine, population):
 
 
 def measure_live_state(population, manifest, directory):
-    """Yield the live state's memory after each of LIVE_SECONDS, and after the first also the cost of a request."""
-    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
-        engine = LocalEngine(manifest, directory, live_path=Path(file.name))
-        for second in range(1, max(LIVE_SECONDS) + 1):
-            now_ms = END_TIME_MS + 1000 * second
-            events = generate_events(population, LIVE_EVENTS_PER_SECOND, now_ms, second)
-            engine.apply_events(convert_to_logged(events, second, now_ms), now_ms)
-            if second in LIVE_SECONDS:
-                measured = {"live_bytes": Path(file.name).stat().st_blocks * 512}
-                if second == LIVE_SECONDS[0]:
-                    measured["engine_seconds"] = measure_request_seconds(engine, population)
-                yield second, measured
+    """Return the cost of a request after REQUEST_SECOND, and the ring's used bytes after LIVE_SECONDS."""
+    engine = LocalEngine(manifest, directory)
+    users = engine.engines[0].shard.live.users
+    start_positions = read_ring_ends(users)
+    for second in range(1, LIVE_SECONDS + 1):
+        now_ms = END_TIME_MS + 1000 * second
+        events = generate_events(population, LIVE_EVENTS_PER_SECOND, now_ms, second)
+        engine.apply_events(convert_to_logged(events, second, now_ms), now_ms)
+        if second == REQUEST_SECOND:
+            request_seconds = measure_request_seconds(engine, population)
+    return request_seconds, int((read_ring_ends(users) - start_positions).sum())
 
 
-def print_run(name, workload, measured, layout=None, **values):
+def print_run(name, **tables):
     print(f'["{name}"]')
-    for key, table in ("workload", workload), ("layout", layout), ("measured", measured):
-        if table:
-            print(f"{key} = {{ {', '.join(tomli_w.dumps(table).splitlines())} }}")
-    print(tomli_w.dumps(values), flush=True)
+    for key, table in tables.items():
+        print(f"{key} = {{ {', '.join(tomli_w.dumps(table).splitlines())} }}")
+    print(flush=True)
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
@@ -111,14 +110,16 @@ def main(nodes, user_share, logs, task_memory, threads):
         if task_memory:
             workload["history_event_count"] = source.row_count
             measured, layout = {"written_bytes": measured["written_bytes"]}, {"task_memory": task_memory}
-            print_run(f"{name}, small tasks", workload, measured, layout=layout)
+            print_run(f"{name}, small tasks", workload=workload, measured=measured, layout=layout)
             return
-        live_states = dict(measure_live_state(population, manifest, Path(directory)))
-        measured["engine_seconds"] = live_states[LIVE_SECONDS[0]].pop("engine_seconds")
-        print_run(name, workload | {"history_event_count": source.row_count}, measured)
-        for seconds, measured in live_states.items():
-            live_workload = workload | {"events_per_second": LIVE_EVENTS_PER_SECOND}
-            print_run(f"{name}, live for {seconds} s", live_workload, measured, live_seconds=seconds)
+        measured["engine_seconds"], ring_bytes = measure_live_state(population, manifest, Path(directory))
+        print_run(name, workload=workload | {"history_event_count": source.row_count}, measured=measured)
+        print_run(
+            f"{name}, live for {LIVE_SECONDS} s",
+            workload=workload | {"events_per_second": LIVE_EVENTS_PER_SECOND, "refresh_seconds": LIVE_SECONDS},
+            known={"build_seconds": 0},
+            measured={"live_event_bytes": ring_bytes},
+        )
 
 
 if __name__ == "__main__":

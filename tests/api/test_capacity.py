@@ -5,9 +5,9 @@ from click.testing import CliRunner
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.capacity_fit import fit_coefficients
+from benchmarks.capacity_fit import create_scenario, fit_coefficients, load_runs
 from coengage.build.plan import EVENTS_PER_USER
-from coengage.cli.capacity.model import Machine, Workload, load_coefficients
+from coengage.cli.capacity.model import Layout, Machine, Scenario, Workload, load_coefficients
 from coengage.cli.capacity.planner import WORKER_COUNTS, plan_capacity
 from coengage.cli.plan import command
 from coengage.core.errors import InvalidInputError
@@ -112,9 +112,34 @@ def test_server_memory_is_that_of_the_measured_run():
     workload = Workload(775e3, 1725e3, 40.4e6, 1000, 100, refresh_seconds=100)
     ingest_bytes = 210e6
     machine = Machine(4, (2 << 30) + ingest_bytes / (1 - 0.1 - 1 / 8))  # With its slack and live share.
-    plan = plan_capacity(workload, machine, 2, 1200, worker_count=1, shard_count=2, server_count=4)
+    plan = plan_capacity(workload, machine, 2, 1200, worker_count=1, shard_count=2, server_count=4, process_count=1)
     assert plan.server_memory_bytes - ingest_bytes == pytest.approx(1724 << 20, rel=0.1)
     assert plan.replicated_list_share == pytest.approx(0.31, abs=0.1)
+
+
+def test_server_memory_and_list_share_are_those_of_the_run_with_40_servers():
+    runs = [run for run in load_runs(load_coefficients()) if run[0].startswith("150M nodes, 40 servers")]
+    for quantity in "server_memory_bytes", "list_share":
+        [(scenario, expected)] = [(scenario, values[quantity]) for _, scenario, values in runs if quantity in values]
+        assert getattr(scenario, quantity) == pytest.approx(expected, rel=0.1)
+
+
+def test_half_of_the_replicas_carry_all_requests_only_in_a_swap():
+    layout = "--shards 1 --workers 8 --processes 2 --history 1d --requests-per-second 60000"  # The load of 5 servers.
+    beside, swapped = (run_plan(f"{layout} --items {item_count}") for item_count in (1e6, 3e9))
+    assert (beside["roles"]["server"]["machine_count"], swapped["roles"]["server"]["machine_count"]) == (6, 10)
+    assert 3 * swapped["min_server_disk_bytes"] == pytest.approx(swapped["roles"]["server"]["disk_bytes"])
+
+
+def test_ring_may_pass_its_build_threshold_only_during_a_build():
+    def has_live_memory(due_share, build_seconds):
+        scenario = Scenario(Workload(1, 1, 1, 1e6), MACHINE, Layout())
+        limit = scenario.estimate_ring_bytes(scenario.workload.refresh_seconds) / due_share
+        known_values = {"live_event_limit": limit, "build_seconds": build_seconds}
+        return create_scenario(known_values, scenario.workload, MACHINE, Layout()).has_live_memory
+
+    assert has_live_memory(0.7, 1200)
+    assert not has_live_memory(0.7, 1800) and not has_live_memory(0.8, 1)
 
 
 def test_attributes_take_memory_on_every_server():

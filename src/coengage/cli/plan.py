@@ -129,6 +129,7 @@ def command(
         f"Item lists: {plan.replicated_list_share:.1%} of the entries stay\n"
         f"Memory: {plan.server_memory_bytes / _GIB:,.1f} GiB per server, "
         f"{plan.worker_memory_bytes / _GIB:,.1f} GiB per worker\n"
+        f"A server's disk for only one version: {plan.min_server_disk_bytes / _GIB:,.1f} GiB\n"
         f"Live events: {plan.live_memory / _GIB:,.1f} GiB per server, of at most {plan.live_memory_limit / _GIB:,.1f}\n"
         f"Serving: {plan.serving_cores:g} busy cores in server and storage processes\n"
         f"Build: {plan.build_seconds:,} s until served, {plan.build_cpu_seconds:,} CPU-seconds"

@@ -19,10 +19,11 @@ from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
 from coengage.config import Config
 from coengage.core.cluster_counts import get_level_sizes
-from coengage.core.memory_division import MemoryDivision, divide_memory
+from coengage.core.memory_division import BUILD_FILL, TOLERANCE, MemoryDivision, divide_memory
 from coengage.core.slots import SLOT_COUNT
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import WORD_SIZE
+from coengage.live.frame_writer import RECEIVED_BYTES_PER_SECOND
 from coengage.live.pool import PROTECTED_SECONDS
 from coengage.live.version_size import estimate_table_bytes
 from coengage.roles.controller.server_memory import MIN_REPLICAS_FOR_SWAP, UNPRUNABLE_SHARE
@@ -36,15 +37,23 @@ SECONDS_PER_DAY = 86_400
 _DEFAULTS = Config()
 _SECONDS_PER_PARTITION = 0.075  # Measured: see journal/decisions/build/build-shuffles.md.
 _SECONDS_PER_FILE_GROUP = 0.6e-3  # An assumption. A partition's tasks read about 12 times from each pair of holders.
-_BROADCAST_SECONDS_PER_EVENT = 0.5e-6  # An assumption: every server applies the activities of all shards.
+_DISPATCHED_TASKS_PER_SECOND = 170  # Measured at 150M nodes, in stages of trivial tasks.
+_PARTITIONED_STAGE_COUNT = 10  # The other stages have few tasks, or run them in batches.
 # Measured at 150M nodes: the reads of the two joins' operands, and PageRank's, which the row cache barely lowers.
 _OPERAND_READS_PER_ROW, _PAGERANK_BYTES_PER_NODE = 32, 1100
 _LARGEST_OPERAND_SHARE = 0.5  # A worker's row cache holds one of the two operands at a time.
 _SHUFFLED_SHARE = 0.65  # Of the written bytes. Second copies and shuffles cross the network once.
 _HALF_DISTINCT_RATIO = 10  # An assumption: at this many items per event of a partition, half of its items are distinct.
-# An assumption: the fitted runs reach 2,000. Beyond it, batches take longer than their interval.
-_MAX_PEER_MESSAGES_PER_SECOND = 3000  # Per request process.
+_FITTED_HISTORY_LENGTH = 52  # Events per user in the runs behind `request_process_cores`.
+_FORWARDING_COST_SHARE = 0.18  # Of a routed request's CPU time. Measured at 150M nodes.
+# Measured: see journal/decisions/live/event-ring.md, changed-words.md and journal/decisions/log/ingest-process.md.
+_APPLY_SECONDS_PER_EVENT, _MAX_REPLAYED_EVENTS_PER_SECOND = 1.46e-6, 2e6
+_STREAM_BYTES_PER_EVENT, _STREAM_SECONDS_PER_BYTE = 91, 13e-9
+_POOL_WORD_SECONDS_PER_EVENT = 67e-9  # The limit on a server's received bytes exempts these words.
+_INGEST_SECONDS_PER_EVENT = 1.2e-6
+_IDLE_SERVER_CORES = 0.01
 _POOL_ENTRY_BYTES, _MAX_POOL_ENTRIES_PER_CLUSTER = 12, 1024  # Every server has the cluster queues of all shards.
+_RING_BYTES_PER_EVENT, _PARTIAL_BLOCK_BYTES = 31, 28  # Counted from the blocks' layout, for skewed users.
 _PROCESS_BYTES = 210e6
 _BYTES_PER_ATTRIBUTE = 4  # Per item. A category takes about 1, and a seller about 6.
 # Measured: see journal/decisions/publication/overlapped-load.md.
@@ -84,7 +93,6 @@ class Layout:
     event_budget: float | None = None  # Unset, these three have the cluster's defaults.
     replicated_memory: float | None = None
     resident_version_count: int | None = None
-    round_count: int = 0  # Of a batch's remote reads, in the recorded runs of releases that sharded the item lists.
 
 
 def load_coefficients() -> dict[str, Terms]:
@@ -96,7 +104,6 @@ class Scenario:
     workload: Workload
     machine: Machine
     layout: Layout
-    live_seconds: float = 0  # The span of the log that `live_bytes` covers.
     coefficients: Mapping[str, Terms] = field(default_factory=load_coefficients)
 
     def estimate(self, quantity: str) -> float:
@@ -241,6 +248,11 @@ class Scenario:
         return int(self.shard_bytes) + self.table_bytes
 
     @property
+    def is_swapped(self) -> bool:
+        """Whether a version is too large to be loaded beside its predecessor."""
+        return 2 * self.version_bytes > TOLERANCE * self.memory.graph_bytes
+
+    @property
     def shard_event_rate(self) -> float:
         return self.workload.events_per_second * self.shard_share
 
@@ -249,7 +261,8 @@ class Scenario:
         """The storage nodes send the log, the partitioned stages run, and training outlasts some of them."""
         log_bytes = self.read_event_count * LOG_BYTES_PER_EVENT
         log_seconds = log_bytes / (self.layout.storage_count * self.machine.network_bytes_per_second)
-        parallel_seconds = self.estimate("parallel_seconds")
+        dispatch_seconds = _PARTITIONED_STAGE_COUNT * self.partition_count / _DISPATCHED_TASKS_PER_SECOND
+        parallel_seconds = max(self.estimate("parallel_seconds"), dispatch_seconds)
         starts_early = self.workload.user_count + self.workload.item_count >= MIN_EARLY_TRAINING_NODES
         overlap_share = starts_early * STAGE_SHARES["pagerank"]
         serial_seconds = max(self.estimate("training_seconds") - overlap_share * parallel_seconds, 0)
@@ -261,22 +274,31 @@ class Scenario:
         return max(_DEFAULTS.serving.pool_window, self.stage_seconds)
 
     @property
+    def is_busy(self) -> bool:
+        return self.workload.requests_per_second > BUSY_RESPONSE_RATE * self.layout.server_count
+
+    @property
+    def load_thread_count(self) -> int:
+        """A server that swaps answers no requests while it loads and replays."""
+        is_serving = self.is_busy and not self.is_swapped
+        return count_load_threads(self.machine.core_count, self.layout.process_count, is_serving)
+
+    @property
     def publication_seconds(self) -> float:
         """Most files come from the build's last stages. In a swap, their copy follows their download."""
-        core_count, byte_rate = self.machine.core_count, self.machine.network_bytes_per_second / 2
-        if is_busy := self.workload.requests_per_second > BUSY_RESPONSE_RATE * self.layout.server_count:
-            byte_rate = min(byte_rate, BYTES_PER_CORE_SECOND * core_count)
-        thread_count = count_load_threads(core_count, self.layout.process_count, is_busy)
-        seconds_per_byte = 1 / byte_rate + _COPY_SECONDS_PER_BYTE / thread_count + _VALIDATION_SECONDS_PER_BYTE
-        return _SWITCH_SECONDS + seconds_per_byte * self.shard_bytes
+        byte_rate = self.machine.network_bytes_per_second / 2
+        if self.is_busy:
+            byte_rate = min(byte_rate, BYTES_PER_CORE_SECOND * self.machine.core_count)
+        load_seconds_per_byte = _COPY_SECONDS_PER_BYTE / self.load_thread_count + _VALIDATION_SECONDS_PER_BYTE
+        return _SWITCH_SECONDS + (1 / byte_rate + load_seconds_per_byte) * self.shard_bytes
 
     @property
     def phase_seconds(self) -> Terms:
-        seconds_per_event = self.coefficients["main_process_cores"]["applied_events"]
+        replay_rate = min(self.load_thread_count / _APPLY_SECONDS_PER_EVENT, _MAX_REPLAYED_EVENTS_PER_SECOND)
         return {
             "the workers' stages": self.stage_seconds,
             "the servers' download and loading": self.publication_seconds,
-            "the servers' replay of the log": self.replayed_seconds * self.shard_event_rate * seconds_per_event,
+            "the servers' replay of the log": self.replayed_seconds * self.shard_event_rate / replay_rate,
         }
 
     @cached_property
@@ -293,11 +315,22 @@ class Scenario:
         """An upper bound, because a file that is deleted before its writeback never reaches the disk."""
         return self.builds_per_day * self.build_write_bytes / self.layout.worker_count
 
+    def estimate_ring_bytes(self, seconds: float) -> float:
+        """A user's newest block is partly empty, which costs most when users have few events."""
+        event_count, user_count = self.shard_event_rate * seconds, self.shard_share * self.workload.user_count
+        partial_bytes = _PARTIAL_BLOCK_BYTES * min(math.sqrt(user_count * event_count), 3 * event_count)
+        return _RING_BYTES_PER_EVENT * event_count + partial_bytes
+
     @property
     def live_event_bytes(self) -> float:
         """A shard's events from a version's cut until it is replaced."""
-        seconds = self.build_seconds + self.workload.refresh_seconds
-        return self.shard_event_rate * seconds * self.coefficients["live_bytes"]["events"]
+        return self.estimate_ring_bytes(self.build_seconds + self.workload.refresh_seconds)
+
+    @property
+    def has_live_memory(self) -> bool:
+        """Whether the ring neither wraps, nor requests a build before one is due. It requests none during a build."""
+        due_bytes = self.estimate_ring_bytes(self.workload.refresh_seconds)
+        return max(due_bytes / BUILD_FILL, self.live_event_bytes) < self.live_event_limit
 
     @property
     def live_event_limit(self) -> float:
@@ -316,11 +349,9 @@ class Scenario:
     def server_memory_bytes(self) -> float:
         """Just before a switch. Unless it swaps, a server then holds the next version too."""
         resident_bytes = self.version_bytes + self.pool_entry_bytes
-        next_bytes = resident_bytes + self.live_event_bytes * self.build_seconds / (
-            self.build_seconds + self.workload.refresh_seconds
-        )
-        is_swapped = 2 * self.version_bytes > self.memory.graph_bytes + 1
-        return self.memory.process_bytes + resident_bytes + self.live_event_bytes + (0 if is_swapped else next_bytes)
+        current_bytes = resident_bytes + min(self.live_event_bytes, self.live_event_limit)
+        next_bytes = resident_bytes + min(self.estimate_ring_bytes(self.build_seconds), self.live_event_limit)
+        return self.memory.process_bytes + current_bytes + (0 if self.is_swapped else next_bytes)
 
     @property
     def running_event_count(self) -> float:
@@ -334,17 +365,28 @@ class Scenario:
         return self.estimate("base_worker_bytes") + self.estimate("fetched_operand_bytes") + self.row_cache_bytes
 
     @property
-    def serving_cores(self) -> float:
-        """The mean of all server and storage processes, including each version's replay."""
-        replayed_event_rate = self.shard_event_rate * self.replayed_seconds / self.workload.refresh_seconds
-        replay_cores = replayed_event_rate * self.coefficients["main_process_cores"]["applied_events"]
-        steady_cores = sum(map(self.estimate, ("request_process_cores", "main_process_cores", "storage_cores")))
+    def request_cores(self) -> float:
+        """Of all request processes."""
+        workload, costs = self.workload, self.coefficients["engine_seconds"]
+        fitted_seconds = costs["requests"] + costs["root_of_history"] * math.sqrt(_FITTED_HISTORY_LENGTH)
+        history_cores = workload.requests_per_second * (self.estimate("engine_seconds") - fitted_seconds)
+        forwarded_share = 0 if workload.routes_by_user else 1 - 1 / self.layout.shard_count
+        return (self.estimate("request_process_cores") + history_cores) * (1 + _FORWARDING_COST_SHARE * forwarded_share)
+
+    @property
+    def main_process_cores(self) -> float:
+        """Each applies its shard's events, again in each version's replay, and the other shards' changed words."""
+        applied_rate = self.shard_event_rate * (1 + self.replayed_seconds / self.workload.refresh_seconds)
         other_shard_rate = self.workload.events_per_second - self.shard_event_rate
-        broadcast_cores = other_shard_rate * _BROADCAST_SECONDS_PER_EVENT
-        # The runs behind `request_process_cores` requested users with very short histories.
-        history_seconds = self.estimate("engine_seconds") - self.coefficients["engine_seconds"]["requests"]
-        history_cores = self.workload.requests_per_second * history_seconds
-        return steady_cores + history_cores + self.layout.server_count * (replay_cores + broadcast_cores)
+        stream_rate = min(other_shard_rate * _STREAM_BYTES_PER_EVENT, RECEIVED_BYTES_PER_SECOND)
+        stream_cores = max(stream_rate * _STREAM_SECONDS_PER_BYTE, other_shard_rate * _POOL_WORD_SECONDS_PER_EVENT)
+        return self.layout.server_count * (_IDLE_SERVER_CORES + applied_rate * _APPLY_SECONDS_PER_EVENT + stream_cores)
+
+    @property
+    def serving_cores(self) -> float:
+        """The mean of all server and storage processes."""
+        ingest_cores = self.workload.events_per_second * _INGEST_SECONDS_PER_EVENT
+        return self.request_cores + self.main_process_cores + ingest_cores + self.estimate("storage_cores")
 
 
 def _get_graph_terms(scenario: Scenario) -> Terms:
@@ -369,27 +411,11 @@ def _get_written_terms(scenario: Scenario) -> Terms:
     return _get_graph_terms(scenario) | {"repeated_items": scenario.event_count * distinct_share}
 
 
-def _get_live_terms(scenario: Scenario) -> Terms:
-    return {"tables": scenario.table_bytes, "events": scenario.shard_event_rate * scenario.live_seconds}
-
-
 def _get_request_terms(scenario: Scenario) -> Terms:
-    """Every batch costs a message to each other shard in each round, however few requests it holds."""
+    """A process pays for its batches, however few requests they hold."""
     layout, request_rate = scenario.layout, scenario.workload.requests_per_second
-    process_count, remote_share = layout.server_count * layout.process_count, 1 - 1 / layout.shard_count
-    batch_rate = min(process_count / layout.batch_seconds, request_rate)
-    message_rate = batch_rate * (layout.round_count + (not scenario.workload.routes_by_user)) * (layout.shard_count - 1)
-    return {
-        "requests": request_rate,
-        "remote_requests": request_rate * remote_share * (message_rate > 0),
-        "peer_messages": min(message_rate, process_count * _MAX_PEER_MESSAGES_PER_SECOND),
-        "active_processes": batch_rate * layout.batch_seconds,
-    }
-
-
-def _get_main_process_terms(scenario: Scenario) -> Terms:
-    server_count = scenario.layout.server_count
-    return {"servers": server_count, "applied_events": server_count * scenario.shard_event_rate}
+    process_count = min(layout.server_count * layout.process_count, request_rate * layout.batch_seconds)
+    return {"requests": request_rate, "active_processes": process_count}
 
 
 def _get_storage_terms(scenario: Scenario) -> Terms:
@@ -435,9 +461,7 @@ QUANTITIES: dict[str, Callable[[Scenario], Terms]] = {
         "requests": 1,
         "root_of_history": math.sqrt(min(scenario.event_count / scenario.workload.user_count, HISTORY_LIMIT)),
     },
-    "live_bytes": _get_live_terms,
     "request_process_cores": _get_request_terms,
-    "main_process_cores": _get_main_process_terms,
     "storage_cores": _get_storage_terms,
     "merge_cpu_seconds": _get_merge_terms,
     "graph_cpu_seconds": _get_graph_terms,

@@ -1,5 +1,6 @@
 """Chooses the machines and disks for a workload, from the estimates of the capacity model."""
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -7,20 +8,27 @@ from typing import Any
 
 from coengage.build.executors.remote_store import COPY_COUNT
 from coengage.build.plan import DISK_BYTES_PER_EVENT, EVENTS_PER_USER
-from coengage.cli.capacity.model import LOG_BYTES_PER_EVENT, SECONDS_PER_DAY, Layout, Machine, Scenario, Workload
+from coengage.cli.capacity.model import (
+    LOG_BYTES_PER_EVENT,
+    SECONDS_PER_DAY,
+    Layout,
+    Machine,
+    Scenario,
+    Workload,
+    load_coefficients,
+)
 from coengage.config.events import LogConfig
 from coengage.core.errors import InvalidInputError
-from coengage.core.memory_division import BUILD_FILL
 from coengage.core.slots import SLOT_COUNT
 
 WORKER_COUNTS = *range(2, 41), *range(44, 81, 4), 96, 128, 192, 256, 384, 512, 1024
 _SERVING_FILES = "user_list", "user_id", "item_list", "item_id", "common"
 _SHARD_COUNTS = sorted({math.ceil(SLOT_COUNT / slot_count) for slot_count in range(1, SLOT_COUNT + 1)})
-_MAX_UTILIZATION = 0.5  # Of a server's cores and network.
+_MAX_UTILIZATION = 0.5  # Of a server's network.
 _MAX_MEMORY_UTILIZATION = 0.8  # Of a worker.
 MIN_LIST_SHARE = 0.2  # Recall is measured down to this share of the item lists' entries.
 _LARGER_CLUSTERS = (1, 2), (1.5, 1), (2, 1)  # Factors of a server's memory, and of the shard count.
-_MAX_REQUESTS_PER_PROCESS = 6000  # Per second. With 16 shards, this takes about half a core.
+_MAX_REQUESTS_PER_PROCESS = 6000  # Per second. This takes about 0.4 cores.
 _REQUEST_NETWORK_BYTES = 19_000  # The response, and a forwarded request's messages in both directions.
 _LOG_SPACE_FACTOR = 1.25  # For merging.
 _PEAK_WRITTEN_SHARE = 0.7  # Of a build's files, exist at once.
@@ -57,13 +65,14 @@ class CapacityPlan:
     task_memory: int
     resident_version_count: int
     live_memory: int  # What a version's live events need.
-    live_memory_limit: int  # At BUILD_FILL of it, servers request a build.
+    live_memory_limit: int  # The size of a version's ring.
     refresh_seconds: float
     history_event_count: int
     event_budget: int
     retained_share: float  # Of the history's events.
     replicated_list_share: float
     server_memory_bytes: int  # Per server, at its peak.
+    min_server_disk_bytes: int  # For one version, which makes a rollback download its files.
     worker_memory_bytes: int  # Per worker, without the page cache.
     serving_cores: float  # Busy cores of all server and storage processes.
     build_seconds: int
@@ -75,22 +84,24 @@ def _set_layout(scenario: Scenario, **values: Any) -> Scenario:
     return replace(scenario, layout=replace(scenario.layout, **values))
 
 
-def _size_servers(scenario: Scenario, shard_count: int, min_replicas: int, fixed: dict[str, Any]) -> Scenario:
-    """Choose enough servers and request processes for the load with one replica of each shard down."""
-    machine, shard_rate = scenario.machine, scenario.workload.requests_per_second / shard_count
-    max_process_count = fixed.get("process_count", math.ceil(machine.core_count * _MAX_UTILIZATION))
-    max_network_rate = _MAX_UTILIZATION * machine.network_bytes_per_second / _REQUEST_NETWORK_BYTES
-    replica_count = math.ceil(shard_rate / min(max_process_count * _MAX_REQUESTS_PER_PROCESS, max_network_rate)) + 1
-    server_count = fixed.get("server_count", shard_count * max(min_replicas, replica_count))
-    server_rate = shard_rate / max(server_count // shard_count - 1, 1)
-    process_count = fixed.get("process_count", max(math.ceil(server_rate / _MAX_REQUESTS_PER_PROCESS), 1))
-    return _set_layout(scenario, shard_count=shard_count, server_count=server_count, process_count=process_count)
+def _size_servers(scenario: Scenario, min_replicas: int) -> Scenario:
+    """Choose enough servers for the load with one replica of each shard down, and with half of them in a swap."""
+    layout, shard_count = scenario.layout, scenario.layout.shard_count
+    max_network_rate = _MAX_UTILIZATION * scenario.machine.network_bytes_per_second / _REQUEST_NETWORK_BYTES
+    max_rate = min(layout.process_count * _MAX_REQUESTS_PER_PROCESS, max_network_rate)
+    serving_count = math.ceil(scenario.workload.requests_per_second * scenario.shard_share / max_rate)
+    replica_count = max(min_replicas, serving_count + 1)
+    scenario = _set_layout(scenario, server_count=shard_count * replica_count)
+    if replica_count < 2 * serving_count and scenario.is_swapped:
+        return _set_layout(scenario, server_count=shard_count * 2 * serving_count)
+    return scenario
 
 
-def _set_workers(scenario: Scenario, worker_count: int, fixed: dict[str, Any]) -> Scenario:
-    is_large = scenario.layout.server_count + worker_count >= _MIN_MACHINES_FOR_FIVE_STORAGE_NODES
-    storage_count = fixed.get("storage_count", 5 if is_large else 3)
-    return _set_layout(scenario, worker_count=worker_count, storage_count=storage_count)
+def _complete_layout(scenario: Scenario, min_replicas: int, fixed: dict[str, Any]) -> Scenario:
+    if "server_count" not in fixed:
+        scenario = _size_servers(scenario, min_replicas)
+    is_large = scenario.layout.server_count + scenario.layout.worker_count >= _MIN_MACHINES_FOR_FIVE_STORAGE_NODES
+    return _set_layout(scenario, storage_count=fixed.get("storage_count", 5 if is_large else 3))
 
 
 def _plan_storage(scenario: Scenario) -> RolePlan:
@@ -149,6 +160,7 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         scenario.event_count / workload.history_event_count,
         scenario.list_share,
         round(scenario.server_memory_bytes),
+        round(graph.shard_bytes),
         round(scenario.worker_memory_bytes),
         round(scenario.serving_cores, 2),
         round(scenario.build_seconds),
@@ -176,8 +188,7 @@ def _select_smallest(
     def has_memory(scenario: Scenario) -> bool:
         if min_list_share is None:
             return True
-        has_live_memory = BUILD_FILL * scenario.live_event_limit > scenario.live_event_bytes
-        return scenario.list_share >= min_list_share and has_live_memory and _fits_files(scenario)
+        return scenario.list_share >= min_list_share and scenario.has_live_memory and _fits_files(scenario)
 
     for scenario in sorted(layouts, key=lambda scenario: scenario.layout.server_count + scenario.layout.worker_count):
         fits = scenario.event_count >= min_event_count and has_memory(scenario)
@@ -235,25 +246,26 @@ def plan_capacity(
         min_event_count=min(events_per_user * workload.user_count, event_count),
     )
     task_memory = int(_MAX_MEMORY_UTILIZATION * machine.memory_bytes / machine.core_count)
-    scenario = Scenario(workload, machine, Layout(task_memory=task_memory, **fixed))
-    if min(workload.refresh_seconds, scenario.layout.batch_seconds) <= 0:
+    layout = replace(Layout(task_memory=task_memory, process_count=max(machine.core_count // 2, 1)), **fixed)
+    if min(workload.refresh_seconds, layout.batch_seconds) <= 0:
         raise InvalidInputError("refresh_interval and max_batch_delay must be positive")
     shard_counts = [fixed["shard_count"]] if "shard_count" in fixed else _SHARD_COUNTS
     max_shard_count = fixed.get("server_count", SLOT_COUNT)
     if max_shard_count < shard_counts[0]:
         raise InvalidInputError(f"server_count={max_shard_count} must be at least shard_count={shard_counts[0]}")
-    sized = (
-        _size_servers(
-            replace(scenario, workload=replace(workload, refresh_seconds=seconds)), count, min_replicas, fixed
-        )
-        for seconds in (workload.refresh_seconds, *refresh_intervals)
-        for count in shard_counts
-        if count <= max_shard_count
+    workloads = [workload, *(replace(workload, refresh_seconds=seconds) for seconds in refresh_intervals)]
+    worker_counts, coefficients = (
+        [fixed["worker_count"]] if "worker_count" in fixed else WORKER_COUNTS,
+        load_coefficients(),
     )
-    worker_counts = [fixed["worker_count"]] if "worker_count" in fixed else WORKER_COUNTS
+    candidates = (
+        Scenario(load, machine, replace(layout, shard_count=shard_count, worker_count=worker_count), coefficients)
+        for load, shard_count, worker_count in itertools.product(workloads, shard_counts, worker_counts)
+        if shard_count <= max_shard_count
+    )
     is_budget_free = fixed.keys().isdisjoint(["event_budget", "shard_count", "worker_count"])
     scenario = _select_smallest(
-        [_set_workers(candidate, count, fixed) for candidate in sized for count in worker_counts],
+        [_complete_layout(candidate, min_replicas, fixed) for candidate in candidates],
         None if "shard_count" in fixed else min_list_share,
         workload.min_event_count if is_budget_free else 0,
         math.inf if "worker_count" in fixed else max_build_seconds,
