@@ -258,3 +258,64 @@ The bytes on the network now follow the written bytes and the [row cache](../bui
 and the parallel time, from their own measured task time and bytes. Task times come from a busy machine, so they are too high.
 
 **Prediction for 150M nodes on 48 workers, before the run:** 170 s of stages, 850 GB and 15,800 CPU-s. It took 206 s without its attribute, and moved 880 GB.
+
+## The ring, changed words and swaps
+
+**The target of 80 machines is missed: the plan has 84,** with 52 servers in 13 shards, 25 workers, 147B events and 24% of the list entries. The 80 above rested on too small a live event.
+
+| Quantity | Before | Now | Source |
+| --- | --- | --- | --- |
+| A live event | 31 B | 31 B, and 28 B over the square root of the events per user: 44 B at the reference load | Counted from the blocks' layout for the generator's users. Two new runs, of 22 and 46 events per user, differ by -1 and +2%. |
+| The ring suffices if | It is under three quarters full at the switch | That holds when the build is due, and it doesn't wrap before the switch | A server requests no build while one runs. |
+| Request processes | The fewest for 6,000 requests/s each | The servers' default, one per two cores. That costs the reference plan 0.5 points of the list entries. | At 150M nodes, 6,000 requests/s would have taken a whole core. |
+| Servers | One replica is down | Also half of them, if the version is swapped | It changes no plan of the reference load, even at 750,000 requests/s. |
+| A request | 21 µs, its history, and messages in rounds | 50.5 µs at 52 events per user, and 0.056 cores per process. Forwarding adds 18%. | [Two rates on an idle machine](../../measurements/requests/default-serving-on-format-7.md), which two coefficients exhaust. The 18% is from the first run below. |
+| A main process | 2.5 µs per own event, and an assumed 0.5 per other | 1.46 µs, and 13 ns per received byte up to the streams' limit | [The ring](../live/event-ring.md) and [changed words](../live/changed-words.md) |
+| Ingest | Omitted | 1.2 µs per event | [The write path](../log/ingest-process.md), on a busy machine |
+| Loading and the replay | A busy server's threads; one thread | All threads in a swap; at most 2.0M events/s | The ring's restart on 6 cores |
+| A stage | No lower bound | At least its tasks at 170 a second | The second run below. It binds in none of the plans here. |
+
+**What binds is the ring,** of 16 GiB on a server of 256. The files alone would fit 11 shards, and 76 machines. The 25 workers follow from the limit of 10 TB of writes a day.
+
+| Shards, with 25 workers | Machines | Live events at the switch | With a refresh every 2 hours |
+| --- | --: | --: | --- |
+| 13 | 84 | 14.1 GiB | Fits |
+| 12 | 80 | 15.6 GiB | Servers request each build about 2 minutes early |
+| 11 | 76 | 17.0 GiB | They request it about 13 minutes early |
+
+A refresh every 105 minutes needs 79 machines, and keeps 146.9B events and 22% of the entries. We kept the planner's two default intervals, and its rule against early builds.
+The other half of the live memory, 16 GiB, is for new item IDs and changed attributes. A ring of five eighths would allow the 76 machines, but we have not measured what those parts need.
+The model counts the mean event rate, equal rings and no new users, which all favor the plan.
+
+The small runs in sessions had 35 to 39 B per event after 60 and 240 s, because only a part of their users had been active. We did not fit to those: in two hours, sessions spread over far more users.
+
+## Two runs of 150M nodes
+
+Neither is fitted, except for the two values named above. [The first](../../measurements/cluster/150m-nodes-on-pruned-lists.md) ran 983d3147 on 24 servers, with the
+earlier live state and build. The second ran 7e22efa5 on 40. Both had 48 workers. A single error means that the corrections left it unchanged.
+CPU times omit the tunnel, and the estimates assume routing clients. A server's memory is that of its whole machine, which used 0.4 GiB before it started.
+
+| | First run | Error before, after | Second run | Error before, after |
+| --- | --: | --: | --: | --: |
+| A server's memory under load | 15.9 GiB | -14, -11% | 19.8 GiB | -5% |
+| The same after an overload | | | 22.1 GiB | **-14, -13%** |
+| List entries kept | 37% | +8% | 89.5% | -3% |
+| A version on a server's disk | 10.3 GB | +1% | 17.1 GB | 0% |
+| The stages | 378 s | -55% | 220 s | -23% |
+| The tasks' CPU | 14,200 s | -42% | 9,190 s | -11% |
+| The workers' CPU | | | 15,200 s | +4% |
+| Bytes moved; written | 1,310 GB | -35% | 890 GB; 610 GB | -5%; -14% |
+| The largest worker's private memory | | | 9.9 GiB | -18% |
+| The fullest worker's disk, in a first build | | | 10.1 GiB | +45%, as it counts two kept versions |
+| An idle publication | 55 s | -38% | 118 s | -54% |
+| Request processes | 39 cores, routed | -69, -58% | 57 cores | -73, -66% |
+| All server processes | 63 cores | -66, -60% | 101 cores | -72, -69% |
+
+- **Memory meets its 10% only in the second run, before the overload.** Then each ingest process grew from 0.1 to 1.9 GiB. A main process had 0.9 GiB, where it declares 0.2.
+  The model counts what a server declares, so both came out of the slack.
+- **The servers' CPU is three times the estimate.** A request took 157 and 228 µs there, against 55 to 58 on the fitted machine. The machines were slower and their batches
+  smaller, and we did not separate the two. The second run's main processes, of 1.1 cores, also had a costly refill that a984da1a removed, and streams of 40 MB/s instead of 16.
+  Three times the reference plan's 79 cores would still be a seventh of its servers' cores.
+- The second build had 14 s for its attribute, which the model omits. A build time that is as far off at the reference load would take 51 minutes instead of 40. That exceeds the
+  default `--build-time`, and fills the ring to about 15 GiB.
+- The model's publication is that of one server at the network's full rate. The first run's median server had its files after 31 s, and the commit waited for slower ones.
