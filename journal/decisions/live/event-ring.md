@@ -50,25 +50,37 @@ An event takes about 44 bytes at 2 to 4 events per user. The former arena's reco
 
 `benchmarks.live_load` on the quiet machine: 2 shards of 2 replicas, 4M users, untuned, beside 20,000 requests/s. Each line is one run.
 
-| Events/s | Seconds | Flagged | Acknowledgement p99, ms | Cores of the four main processes |
-| --- | --: | --: | --: | --: |
-| 1.5M | 20 | 1.1% | 386 | 6.5 |
-| 2.2M, directly afterwards | 20 | 92% | 785 | 8.8 |
-| 3.0M | 20 | 93% | 305 | 9.3 |
-| 2.4M in a closed loop, which is below the log's limit | 8 | Until 3 s after its end | 534 | 8.5 |
+| Code | Events/s | Seconds | Flagged | Acknowledgement p99, ms | Cores of the four main processes |
+| --- | --- | --: | --: | --: | --: |
+| 7a8cd6a0 | 1.5M; then 2.2M | 20 | 1.1%; 92% | 386; 785 | 6.5; 8.8 |
+| 7a8cd6a0 | 3.0M | 20 | 93% | 305 | 9.3 |
+| 41c9c8b3 | 1.5M | 20 | **None** | 166 | 5.7 |
+| 41c9c8b3 | 2.2M; then 3.0M | 15 | 88%; 90% | 258; 714 | 8.6; 10.1 |
+| 41c9c8b3, with streams capped at 12 MB/s instead of 40 | 2.2M; then 3.0M | 15 | 80%; 89% | 241; 306 | 8.8; 10.6 |
+| 41c9c8b3 | A burst of 4.1M, in a closed loop | 10 | Until 7 s after its end | 325 | 9.5 |
 
-A restart on 6 cores took 6.9 s without events, and 19.9 s more with 39.6M: **2.0M events/s.**
+The later code fetches the next log read while a large one is merged and sent, and no longer rescans the counters for each displaced leader. We measured those two only together.
+It also had timers around each step. On 6 cores, a restart took 6.1 s without events, and 14.7 s more with 35.6M: **2.4M events/s,** from 2.0M with the earlier code.
+
+| Wall ns per own event, in one period of 7 s | Overloaded at 3M events/s | Replay on 6 cores |
+| --- | --: | --: |
+| Find the items | 330 | 240 |
+| Users | 510 | 270 |
+| Tables: all; pool, item queues and counters, side by side | 410; 330, 250 and 120 | 220; 180, 130 and 70 |
+| Merge, send, and other shards' frames | 130 | 10 |
+| The feed waits for the log's next chunk | 150 | 0 |
+| **All, with their overlap** | **760** | **400** |
 
 ## What stands in the way
 
 **The aims of 3M events/s are missed,** for the cluster and for the replay. Wrong guess: that threads for the users' step would suffice.
-A server stayed near 1M events/s on 2.3 cores, while half of the machine was idle. So the limit is a serial path, not CPU.
+A server applies 1.3M to 1.4M events/s on 2.6 cores, while a third of the machine is idle. And the lag passes 1 s well below that rate, because each read's backlog lengthens the next.
 
-- A log read was fetched, decoded, applied, merged and sent before the next began. On the busy machine, the parts outside the four steps took about a quarter of
-  the time. A large read's last steps now overlap the next read. **That change is not measured.**
-- The tables, the counters' merge, the collection of frames and other shards' frames share one lock. The first two alone take 260 ns per own event, and 3M events/s in
-  2 shards allow 667. A cluster queue's write also grows with its active users. Splitting the pool's writes by cluster needs change bitmaps whose words no two threads share.
-- Each step waits for its slowest thread. Under a load average of 100, steps took ten times as long.
+- Eight threads gain little in a server. Finding the items takes longer there than on one thread of `benchmarks.live_writer`. We did not find out why.
+  The candidates are chunks of few rows, the page faults of each chunk's new arrays, and waits for the GIL.
+- The tables and all frames share one lock, which takes 540 of the 667 ns that 3M events/s in 2 shards allow. The pool's write is the longest, and grows with a queue's active users.
+  Splitting it by cluster needs change bitmaps whose words no two threads share.
+- Each step waits for its slowest thread. Under a load average of 100, steps took about ten times as long.
 
 Not measured: 10 shards at 5M events/s, runs of 5 minutes, and 2.2B items. The page index of changed attributes still takes a page of memory for a change of an untouched
 range of items, up to a quarter of a byte per item and attribute.
