@@ -1,5 +1,7 @@
 """A storage node's routes for its health and recovery, and the rule that only a voter's copies count."""
 
+import asyncio
+
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -9,7 +11,9 @@ from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.identity import process_membership
 from coengage.core.tasks import wait_for_event
 from coengage.etcd.client import DAMAGE_REPORT_PATH
+from coengage.log.maintenance.merge import load_merge_kernels
 from coengage.log.metadata.status import StorageHealth
+from coengage.log.relay.channel import APPEND_PATH
 from coengage.roles.storage.etcd_member import EtcdMember
 from coengage.roles.storage.segment_repair import SegmentRepairer
 
@@ -19,16 +23,19 @@ _CATCH_UP_WAIT = 1.0  # A node that lacks nothing catches up within this time of
 class HealthRoutes:
     def __init__(self, config: Config, member: EtcdMember, repairer: SegmentRepairer) -> None:
         self._name, self._member, self._repairer = config.node.name, member, repairer
+        self._kernel_load = asyncio.get_running_loop().run_in_executor(None, load_merge_kernels)
 
     def add_routes(self, application: web.Application) -> None:
         @web.middleware
-        async def check_upload(request: web.Request, handler: Handler) -> web.StreamResponse:
+        async def check_readiness(request: web.Request, handler: Handler) -> web.StreamResponse:
+            if request.path == APPEND_PATH:  # A commit would wait for the kernels, so servers use the other relays.
+                await asyncio.wait([self._kernel_load])
             response = await handler(request)
             if request.method == "PUT":
                 await self.check_copy_counts()
             return response
 
-        application.middlewares.append(check_upload)
+        application.middlewares.append(check_readiness)
         application.add_routes(
             [
                 web.get("/v1/health", self._serve_health),
@@ -56,7 +63,8 @@ class HealthRoutes:
         if member.supervisor.damage:
             pending_step = member.supervisor.damage
         elif member.supervisor.is_serving.is_set() and repairer.has_caught_up.is_set():
-            pending_step = None if member.supervisor.is_responsive else "etcd does not answer"
+            last_step = None if self._kernel_load.done() else "loading kernels"
+            pending_step = last_step if member.supervisor.is_responsive else "etcd does not answer"
         elif missing_count and not repairer.has_caught_up.is_set():
             pending_step = ": ".join(filter(None, [f"copying {missing_count} segments", repairer.last_error]))
         else:

@@ -1,6 +1,5 @@
 """A storage node's routes for the log: merges for the controller, and the relay for the servers."""
 
-import asyncio
 import contextlib
 import functools
 from collections.abc import Callable, Coroutine
@@ -14,7 +13,7 @@ from coengage.config import Config
 from coengage.core.errors import CoengageError
 from coengage.etcd.client import EtcdClient
 from coengage.log.format.segment import Segment
-from coengage.log.maintenance.merge import MergeRequest, load_merge_kernels
+from coengage.log.maintenance.merge import MergeRequest
 from coengage.log.maintenance.merge_client import MERGE_PATH, VERIFICATION_PATH
 from coengage.log.relay.channel import APPEND_PATH, TAIL_PATH, AppendRequest, TailRequest
 from coengage.log.relay.service import AppendRelay
@@ -35,7 +34,6 @@ def add_log_routes(
     service: FileService, config: Config, etcd: EtcdClient, files: StorageFileClient, clock: ClusterClock
 ) -> None:
     uploader, merges = QuorumUploader(files), MergeService(config, etcd, files, service.store)
-    asyncio.get_running_loop().run_in_executor(None, load_merge_kernels)
     poller = EtcdPoller(config, etcd)
     append_relay = AppendRelay(config, etcd, uploader, clock, poller)
     tail_relay = TailRelay(poller, service.store)
