@@ -1,5 +1,7 @@
 """A build starts from the previous version's encoder and codebooks."""
 
+from dataclasses import replace
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -30,6 +32,11 @@ def run_build(directory, events, previous=None, **settings):
     return build_locally(events, config, directory, thread_count=2, cut_time_ms=NOW_MS, previous=previous)
 
 
+def reset_served_overlap(manifest):
+    """Return `manifest` without the one value that describes the previous version."""
+    return manifest.model_copy(update={"quality": replace(manifest.quality, served_overlap=1.0)})
+
+
 def compute_purity(codes):
     """Return the share of users whose main topic is the most frequent one in their cluster."""
     counts = {code: np.zeros(POPULATION.topic_count) for code in codes.values()}
@@ -47,7 +54,7 @@ def test_users_keep_their_codes_after_one_percent_more_events(directory):
 
 
 def test_rebuild_of_the_same_events_gives_the_same_files(directory, first_build):
-    assert run_build(directory, EVENTS, first_build) == first_build
+    assert reset_served_overlap(run_build(directory, EVENTS, first_build)) == first_build
 
 
 @pytest.mark.parametrize("event_count", [0, 1, 5000, len(EVENTS)])
@@ -67,5 +74,5 @@ def test_graph_may_shrink(directory, first_build):
 def test_lost_models_and_those_of_other_settings_are_ignored(directory, first_build):
     previous = run_build(directory, EVENTS[100:])
     (directory / previous.models.encoder[0].name).unlink()
-    assert run_build(directory, EVENTS, previous) == first_build
-    assert run_build(directory, EVENTS, run_build(directory, EVENTS, seed=1)) == first_build
+    assert reset_served_overlap(run_build(directory, EVENTS, previous)) == first_build
+    assert reset_served_overlap(run_build(directory, EVENTS, run_build(directory, EVENTS, seed=1))) == first_build
