@@ -10,7 +10,7 @@ from coengage.core.memory_division import LiveLimits
 from coengage.live.ring import NO_POSITION
 from coengage.live.writer import LiveWriter
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.requests import U2I2I, Request
+from coengage.retrieval.requests import U2I2I, U2U2I, Request
 from tests.support.live_events import NOW_MS, create_events
 from tests.support.serving_files import create_catalog_graph, write_graph
 
@@ -79,6 +79,18 @@ def test_deletion_flags_all_responses_only_if_its_user_lost_events(deploy, user_
     deployment.delete_users([user_id])
     assert deployment.recommend("known-1")["pool_degraded"] == has_lost_events
     assert read_excluded_items(deployment.engine, [user_id])[0][0] == set()
+
+
+def test_deletion_finds_the_read_events_of_a_user_whom_the_version_lacks_after_a_wrap(deploy):
+    """Such events have left the history window, but not the pool window. They take no block, so nothing flags them."""
+    deployment = deploy(engine_options=SMALL_RING, log_offset=5)
+    deployment.send_events([("expired", "seed"), ("expired", "private")], offset=4)
+    assert "private" in deployment.get_items("expired", sources=U2U2I, exclude_seen=False)
+    deployment.send_events([(f"{number:0200}", "item-7") for number in range(8000)], NOW_MS - 400_000, offset=5)
+    deployment.delete_users(["expired"], offset=7)
+    for user_id in "reader", f"{7999:0200}":
+        response = deployment.recommend(user_id, sources=U2U2I)
+        assert "private" not in response["items"] and not response["pool_degraded"]
 
 
 def test_state_is_the_same_for_any_thread_count(tmp_path):

@@ -227,7 +227,8 @@ class ReferenceEngine:
         history = self.graph.read_history(event["user_id"])
         is_first = all(entry.item_id != item_id for entry in user.arrivals + history)
         user.activity += is_read or self._add_event(user, event, weight, time_ms)
-        user.inferred_codes = user.inferred_codes or self.graph.find_node(formats.ITEM_IDS, item_id)[1]
+        if not is_read or self.graph.find_node(formats.USER_IDS, event["user_id"])[0] is not None:
+            user.inferred_codes = user.inferred_codes or self.graph.find_node(formats.ITEM_IDS, item_id)[1]
         is_earned = bool(history) and not self.graph.is_known(item_id)
         factor = self._get_level_factor(event["user_id"], user.activity, is_earned) * math.sqrt(min(weight, 1))
         divisor = 4 if self.graph.is_known(item_id) else 1

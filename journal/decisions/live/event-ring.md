@@ -13,6 +13,7 @@ After a rollback, the rolled-back events could fill it, and later ones were neit
 | Blocks | Capacities double from 4 to 128, as before | The prototype's blocks of 8 events: a user with 10,000 events would take 1,250 dependent reads instead of 84. |
 | Users that the version lacks | Nodes in the ring, chained from the newest. A node is copied forward when it gets old. | A table of their own would fill, and drop every later user. Hashes instead of IDs would let one user get another's events. |
 | Which of those users lost all events? | A 64-bit Bloom filter per bucket, which errs toward the flag | Exactness needs unbounded memory. Flagging every unknown user after a wrap would flag all anonymous requests. |
+| Replayed events that the version has read, of a user whom it lacks | They take no block, and infer no cluster, so a deletion derives their queue from the user's hash. | Inferring one: after a wrap, a deletion missed the entries without a flag. Adding such users to the filter would flag them although no build could end that. |
 | Keys of new items | Never reused. A full table drops events, with the flag. | A ring of IDs: queues, counters, hidden bits, attribute cells and cached lists all hold keys, and a stale one would name another item. |
 | When is a build requested? | At three quarters of a ring, counted from the first event that the graph lacks | Counting all allocations: the replayed pool window would request builds that free nothing. |
 

@@ -196,7 +196,8 @@ def _apply_event(writer: UserWriter, user: Lookup, profile: Profile, event: Even
     if activity.flags & FIRST_OF_PAIR or (event.is_read and find_history_item(profile.history, key) >= 0):
         _find_previous_items(profile, state.block_position, keys, event.time_ms)
     if not 0 < state.cluster_number <= live.pool.first_uncoded_cluster:
-        has_code = event.item_code != NO_INDEX
+        # A wrap loses a node without a block silently, so a deletion must be able to derive that user's cluster.
+        has_code = event.item_code != NO_INDEX and (user.index != NO_INDEX or not event.is_read)
         state.cluster_number = 1 + (event.item_code if has_code else get_uncoded_cluster(live.pool, profile.id_hash))
     profile.cluster_number = state.cluster_number
     # A new item depends on its first users, so any history in the version gives them full influence in the queues.
