@@ -7,7 +7,7 @@ from coengage.jit.arrays import as_uint32, define_cast, define_view, order_memor
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.memory import CACHE_LINE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32, get_size
-from coengage.jit.vectors import LANE_COUNT, find_first_lane, load_vector
+from coengage.jit.vectors import LANE_COUNT, find_first_lane, find_last_lane, load_vector
 from coengage.live.ring import (
     LOST_POSITION,
     MAX_ALLOCATION_SIZE,
@@ -120,13 +120,17 @@ def find_live_event(ring: Ring, position: int, key: int, fingerprint: int) -> tu
         if position == NO_POSITION:
             break
         keys, events, previous_position = read_block(ring, position)
-        row = find_key(keys, 0, len(events), key)
-        while row < len(events):
-            if events[row].fingerprint == fingerprint:
-                return position, row, True
-            if newest_position in (NO_POSITION, position):
-                newest_position, newest_row = position, row
-            row = find_key(keys, row + 1, len(events), key)
+        for start in range(0, len(events), LANE_COUNT):
+            lanes = load_vector(keys, start) == key
+            if lanes == 0:
+                continue
+            lanes &= (1 << min(len(events) - start, LANE_COUNT)) - 1
+            if lanes != 0 and newest_position in (NO_POSITION, position):
+                newest_position, newest_row = position, start + find_last_lane(lanes)
+            while lanes != 0:  # A bot can match in every lane, so a match must not wait for another vector load.
+                row, lanes = start + find_first_lane(lanes), lanes & (lanes - 1)
+                if events[row].fingerprint == fingerprint:
+                    return position, row, True
         position = previous_position
     return newest_position, newest_row, False
 
