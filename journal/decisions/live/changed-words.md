@@ -89,6 +89,8 @@ a fault flagged 25%. In the one flagged run whose logs were kept, all servers al
 - **The fault test found deleted users' items without the flag,** in 4 responses within 0.1 s after a shard's restart. Readers cache the trending list for that long, and only the
   deleted rebuild had expired it. Now every deletion and snapshot does.
 - **Refilling the leaders after every sum** read 32,768 counters whenever a leader lost a shared row. Only deletions refill now, which took the sums of a shard's own events from 0.19 to 0.013 cores.
+- **A snapshot could leave an item visible whose users were all deleted.** If another item took its part's row, nothing checked it again, because a replica that loads after
+  a deletion has no word about it. A snapshot now checks the displaced items. Checking all removed items instead would read up to 6M degrees under the write lock.
 - A 64-bit multiplicative hash crashed a kernel: numba declares signed products free of overflow, so LLVM removed the mask.
 
 ## Known issues
