@@ -9,7 +9,7 @@ from coengage.core.tasks import cancel_tasks
 from coengage.live.pool import PROTECTED_SECONDS
 from coengage.live.table_writer import TableWriter
 from coengage.roles.server.feed.resources import FeedResources
-from coengage.roles.server.feed.table_sender import TableSender, Write
+from coengage.roles.server.feed.table_sender import TableSender, Write, Writes
 from coengage.roles.server.feed.table_stream import TableStream
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
@@ -23,11 +23,11 @@ class TableExchange:
     """It is paused until `resume` is called."""
 
     def __init__(self, loaded: LoadedVersion, resources: FeedResources, tables: TableWriter, write: Write) -> None:
-        self._loaded, self._resources, self._tables, self._write = loaded, resources, tables, write
+        self._loaded, self._resources, self._tables, self._writes = loaded, resources, tables, Writes.from_write(write)
         self._sender: TableSender | None = None  # Set while subscribers are accepted.
         self._sender_key = 0, loaded.shard
         self._streams = [
-            TableStream(tables, shard, resources, write, self._update_pool_time)
+            TableStream(tables, shard, resources, self._writes, self._update_pool_time)
             for shard in range(loaded.manifest.shard_count)
             if shard != loaded.shard
         ]
@@ -51,7 +51,7 @@ class TableExchange:
         if self._streams and (self._sender is None or self._sender_key[0] != version):
             self.pause()
             self._sender_key = version, self._loaded.shard
-            self._sender = TableSender(self._tables, self._resources.clock, self._write)
+            self._sender = TableSender(self._tables, self._resources.clock, self._writes)
             self._resources.tables.senders[self._sender_key] = self._sender
 
     def resume(self, version: int) -> None:
@@ -68,7 +68,7 @@ class TableExchange:
         """Call this when the log is applied up to `offset`, by a read that started at `read_at`."""
         previous_count, self._activity_count = self._activity_count, self._tables.activity_count
         is_small = self._activity_count - previous_count <= _MAX_INLINE_ACTIVITIES
-        await self._write(self._tables.merge_counters, is_small)
+        await self._writes.log(self._tables.merge_counters, is_small)
         self._heads.append((offset, read_at))
         self._update_pool_time()
         self._review_sources()

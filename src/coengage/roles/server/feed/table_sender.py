@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -29,6 +30,32 @@ MAX_INLINE_BYTES = 200_000  # Of a frame. That is under 1 ms of work.
 Write = Callable[[Callable[[], None], bool], Awaitable[None]]
 
 
+def lower_priority(write: Write) -> Write:
+    """Return a `Write` whose calls enter `write` one at a time, so that other writes wait for at most one of them.
+
+    A call that is cancelled before its turn doesn't happen.
+    """
+    lock = asyncio.Lock()
+
+    async def write_in_turn(function: Callable[[], None], is_inline: bool) -> None:
+        async with lock:
+            await write(function, is_inline)
+
+    return write_in_turn
+
+
+class Writes(NamedTuple):
+    """By priority. A late read of the log makes the server late for all its subscribers, who then ask for snapshots."""
+
+    log: Write
+    frames: Write
+    snapshots: Write
+
+    @staticmethod
+    def from_write(write: Write) -> "Writes":
+        return Writes(write, frames := lower_priority(write), lower_priority(frames))
+
+
 class _Subscriber:
     def __init__(self, transport: asyncio.Transport) -> None:
         self.transport, self.is_started, self.is_paced = transport, False, False
@@ -42,8 +69,8 @@ class _Subscriber:
 
 
 class TableSender:
-    def __init__(self, tables: TableWriter, clock: SteadyClock, write: Write) -> None:
-        self._tables, self._frames, self._clock, self._write = tables, FrameWriter(tables), clock, write
+    def __init__(self, tables: TableWriter, clock: SteadyClock, writes: Writes) -> None:
+        self._tables, self._frames, self._clock, self._writes = tables, FrameWriter(tables), clock, writes
         self.subscribers: set[_Subscriber] = set()
         self._header: Frame | None = None  # Of the last frame of changes. The replay precedes the first.
         self._frame_size = 0  # Of the last frame.
@@ -58,7 +85,9 @@ class TableSender:
         """Call this whenever a read of the log has been applied, up to `offset`."""
         self._has_urgent_changes = True
         while self._has_urgent_changes:
-            await self._write(lambda: self._queue_changes(offset), is_small and self._frame_size <= MAX_INLINE_BYTES)
+            await self._writes.log(
+                lambda: self._queue_changes(offset), is_small and self._frame_size <= MAX_INLINE_BYTES
+            )
             self._notify_subscribers()
 
     async def serve_subscriber(self, socket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
@@ -100,7 +129,7 @@ class TableSender:
             is_complete = section is None
 
         while not is_complete:
-            await self._write(queue_section, False)
+            await self._writes.snapshots(queue_section, False)
             await subscriber.send_frames(socket)
             while read_clock() < due_time:
                 await wait_for_event(subscriber.has_frames, due_time - read_clock())

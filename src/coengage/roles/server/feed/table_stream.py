@@ -26,7 +26,7 @@ from coengage.roles.server.feed.table_sender import (
     PACED_START_MESSAGE,
     START_MESSAGE,
     TABLES_PATH,
-    Write,
+    Writes,
 )
 
 _CONNECT_INTERVAL = 0.05  # Between replicas, so that the first in the order of preference usually wins.
@@ -48,10 +48,10 @@ class _Connection:
 
 class TableStream:
     def __init__(
-        self, tables: TableWriter, shard: int, resources: FeedResources, write: Write, on_progress: Callable[[], None]
+        self, tables: TableWriter, shard: int, resources: FeedResources, writes: Writes, on_progress: Callable[[], None]
     ) -> None:
         self.shard, self._tables, self._reader = shard, tables, FrameReader(tables, shard)
-        self._resources, self._write, self._on_progress = resources, write, on_progress
+        self._resources, self._writes, self._on_progress = resources, writes, on_progress
         self.applied_offset = 0  # The tables have the shard's pool words and deletions up to it.
         self._deletion_offset = 0  # Of the last deletion that a source has sent.
         self._overdue_offset = self._clock_difference = self._version = 0
@@ -182,7 +182,7 @@ class TableStream:
         source = self._source
         is_urgent = source is None or self._is_late(source) or source.address not in self._get_replicas()
         await socket.send_str(START_MESSAGE if is_urgent else PACED_START_MESSAGE)
-        await self._write(self._reader.start_generation, False)
+        await self._writes.frames(self._reader.start_generation, False)
         connection.generation = self._reader.generation
 
     async def _apply_frame(self, connection: _Connection, frame: Frame) -> None:
@@ -191,7 +191,8 @@ class TableStream:
             self._reader.apply_frame(frame, connection.generation, self._clock_difference)
 
         self._deletion_offset, connection.is_waiting = max(self._deletion_offset, frame.deletion_offset), False
-        await self._write(apply_frame, not frame.is_snapshot and frame.get_size() <= MAX_INLINE_BYTES)
+        write = self._writes.snapshots if frame.is_snapshot else self._writes.frames
+        await write(apply_frame, not frame.is_snapshot and frame.get_size() <= MAX_INLINE_BYTES)
         connection.offset, connection.is_waiting = max(connection.offset, frame.offset), True
         if connection is self._successor and self._reader.has_snapshot():
             self._replace_source(connection)
