@@ -5,9 +5,12 @@ from unittest.mock import AsyncMock, Mock, create_autospec
 from coengage.config.serving import ServingConfig
 from coengage.core.tasks import cancel_tasks
 from coengage.jit.memory import map_aligned_file
+from coengage.publication.records import ShardLoadState
 from coengage.roles.server.feed.live_feed import LiveFeed
+from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.versions import loaded_version, version_loader
 from coengage.roles.server.versions.allocator import SharedFileAllocator
+from coengage.roles.server.versions.held_versions import HeldVersions
 
 
 async def test_image_at_a_reused_path_gets_a_new_feed_after_a_cancelled_release(monkeypatch):
@@ -73,3 +76,19 @@ async def test_release_waits_for_the_last_mapping():
     allocator.release_file(image)
     await allocator.finish_releases()
     assert not mappings
+
+
+async def test_cancelled_replay_does_not_keep_its_version_mapped():
+    image, is_replaying = SharedFile("image", 4096), asyncio.Event()
+
+    async def replay(_):
+        mapping = map_aligned_file(image.path, writable=False)
+        is_replaying.set()
+        await asyncio.Event().wait()
+        return mapping
+
+    held_versions = HeldVersions("server", Mock(), AsyncMock(replay=replay), Mock(), Mock(), Mock(), Mock(), Mock())
+    task = asyncio.create_task(held_versions._serve_version(Mock(load_state=ShardLoadState(0)), Mock()))
+    await is_replaying.wait()
+    await cancel_tasks(task)
+    assert task.cancelled() and image.lock_unless_mapped()

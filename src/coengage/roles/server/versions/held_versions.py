@@ -1,6 +1,7 @@
 """Loads the versions that are assigned to a server, retries failed loads, and unloads replaced versions."""
 
 import asyncio
+import traceback
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -265,6 +266,9 @@ class HeldVersions:
             self._set_load_state(held, ShardLoadState(loaded.shard, "ready"))
             logger.info("version is ready", version=held.version, shard=loaded.shard)
             await asyncio.shield(loaded.restoration)
+        except BaseException as error:
+            traceback.clear_frames(error.__traceback__)  # The host's local variables would keep the version mapped.
+            raise
         finally:
             was_ready = held.load_state.phase == "ready"
             self._set_load_state(held, replace(held.load_state, phase="loading"))
