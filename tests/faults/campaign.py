@@ -268,8 +268,8 @@ def main(
     output_directory.mkdir(parents=True, exist_ok=True)
     click.echo(f"The history and node logs are in {output_directory}", err=True)
     history_path = output_directory / "history.jsonl.gz"
-    options = {BusyWorkload: is_busy, FloodWorkload: config_name == "small_memory", RollbackWorkload: has_rollbacks}
-    options |= {WriteIdWorkload: has_write_ids, ImportWorkload: has_imports, WrapWorkload: has_wraps}
+    options = {BusyWorkload: is_busy, FloodWorkload: config_name == "small_memory", WrapWorkload: has_wraps}
+    options |= {RollbackWorkload: has_rollbacks, WriteIdWorkload: has_write_ids, ImportWorkload: has_imports}
     create_workload = type("Load", (*filter(options.get, options), Workload), {})
     if urls:
         config = parse_config(CONFIGS[config_name])
