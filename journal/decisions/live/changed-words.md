@@ -31,6 +31,9 @@ complete, the new offset counts alone, unless it passes a deletion. Counter part
 
 A swap needs no message: a displaced server leaves the routes 5 s before it unloads.
 
+**Priorities.** All writes of the tables share one lock. The server's own log waits for at most one frame, and frames for at most one section of a snapshot. With a fair
+lock, [40 servers never left a cycle](../../measurements/cluster/150m-nodes-on-changed-words.md#what-broke) of late sources and snapshots.
+
 ## Measurements
 
 All ran on a machine whose other work kept the load between 40 and 130, so the times are CPU times, and high. Each is one run.

@@ -105,3 +105,10 @@ Two pairs of runs at a load average of 95 to 130 could not confirm that: their p
 
 **What remains:** verify that on an idle machine. Five single-threaded merges did 3.2M events/s while cores were withheld, and about 7M otherwise. Merges in a
 process of their own would remove both limits.
+
+## A collapse on separate machines
+
+Loopback hid that a request's transfer can outlast the silence timeout. [On 40 servers](../../measurements/cluster/150m-nodes-on-changed-words.md#what-broke), each such request was
+sent again to another relay, and 12% of 2.5M events/s were acknowledged. Now a request of over 64 KiB is announced, so that the relay sends heartbeats while it arrives. A queue admits
+what its last slow commit saved in a second, at least 2 MiB, and doubles that after each fast one. The two changes were only measured together. A longer silence timeout would
+have delayed every failover, and a fixed small queue would refuse a single busy server's events at each election.

@@ -97,10 +97,4 @@ A server used 15.9 GiB (at most 16.5) with one version of 11.4 GiB and 9 minutes
 | 90% of the plain requests were refused for 3 minutes | The load generator's plain clients avoided flagged servers. So they all chose the one shard that was late for the others, and kept it overloaded. | They ignore the flag, as a load balancer does. The table omits those minutes. |
 | Plain clients kept using servers that swapped | The generator checked `/readyz` only at its start. | It checks twice a second. The last row's refusals include this fault. |
 
-## Questions for a second run
-
-With the fixed ring, changed words, the ingest process, the new build and default list sizes, on the 40 servers that 290M nodes need:
-
-1. Does the cluster take 2.5M events/s beside 250,000 requests/s, with an acknowledgement p99 under 1 s?
-2. Does a swap under load flag or refuse requests, and does a version that takes most of a disk swap?
-3. Does the build take at most 150 s?
+The [second run](150m-nodes-on-changed-words.md) has the new live state and build.
