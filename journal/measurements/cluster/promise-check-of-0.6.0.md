@@ -83,3 +83,71 @@ The others were `ignored_attribute_removal`, `ignored_directives`, `unreported_a
 
 The real 4 hours, 6 hours and 15 minutes; pruning and event budgets that follow from the memory limit; the live memory's limit; overload at many times the capacity, and the
 hedge budget; slow links; S3; erasure from the disks; backups; power loss; separate machines.
+
+# Second check: the event ring, changed words, the ingest process and zones
+
+Another tester who wrote none of these changes repeated the check, at load averages between 16 and 100. No campaign had a violation, none had
+`--max-stall-seconds`, and none was repeated. The needless flags of swaps-1 did not recur in the runs with 8 servers.
+
+## One violation, found by reading
+
+After a wrap, a deletion left its user's pool entries in responses without a flag, if the version lacked that user and had read the events.
+That needs a history window or an event budget that drops events of the last 15 minutes. Such events take no block, so the wrap lost the user's inferred cluster silently.
+8055948b [infers no cluster from them](../../decisions/live/event-ring.md), and has a test that fails without that.
+
+## New checks and faults
+
+| Promise | Check or fault | Mutation, and its failed cases |
+| --- | --- | --- |
+| A response that lacks its user's overwritten event has the flag | `lost_events`, with `--wraps` | `unflagged_wrap`: 94 |
+| No other response has it | `kept_events`, `degradation` | `flagged_wrap_of_others`: 90 and 767 |
+| A build ends it, without a client's request | `wrap_recovery` | `no_build_after_wrap`: 1 |
+| A user who lost events is deleted, or all responses have the flag | `removals` | `unflagged_deletion_after_wrap`: 212 |
+| A deletion that passes a backlog removes the waiting events | `deleted_ids`, with `--backlogs` | `event_after_passing_deletion`: 99 |
+| The client survives a faulty ingest process | `failover`, with `kill_ingest_process` and `pause_ingest_process` | |
+
+`--wraps` limits the ring to 1 MiB, and `--backlogs` delays decoded events by 0.25 to 3 s. Neither runs in CI. The 30 earlier mutations were not run again.
+
+## Campaigns of the second check
+
+Faults include the recorded floods and deletions after a wrap. A run whose faults give a check no case names it as optional, or reports that.
+
+| Commit | Options | Seed | Faults | Operations |
+| --- | --- | --- | --- | --- |
+| a22d65e0 | `--config small_memory`; killed, paused and slow servers | 1 | 9 | 62,946 |
+| a22d65e0 | `--swaps --servers 8`; faults of servers | 4 | 4 | 53,974 |
+| a22d65e0 | `--wraps --write-ids`; faults of ingest processes | 2 | 5 | 27,975 |
+| a22d65e0 | `--backlogs` | 3 | 6 | 41,749 |
+| d73d4930 | `--zones --wraps --servers 6` | 5 | 5 | 52,185 |
+| d6642f54 | `--swaps --servers 8 --rollbacks` | 6 | 5 | 77,031 |
+| d6642f54 | `--overlap --wraps` | 7 | 26 | 56,566 |
+| d6642f54 | `--backlogs --wraps --shards 3 --servers 6` | 8 | 9 | 60,018 |
+| d6642f54 | Stopped and killed shards, full server disks, faults of ingest processes | 9 | 6 | 46,019 |
+| 29b399d4 | `--config retention --wraps`; `kept_events` had no case | 10 | 4 | 26,535 |
+| 29b399d4 | `--swaps --servers 8 --wraps --rollbacks`; `kept_events` and `write_order` had no case | 11 | 4 | 52,357 |
+
+A paused ingest process delayed a write of the Python client by up to 4.2 s, and a killed one by 0.35 s.
+
+| Script, at d73d4930 | Run |
+| --- | --- |
+| `ingest_faults.py` | 150 clients sent 24,672 small batches, a twentieth of them invalid, under 14 kills and 7 pauses of ingest processes. Of 2,454 valid ones without an acknowledgement, 1,800 were saved whole and 654 not at all. The graph's count and checksum equal those of the saved batches. |
+| `worker_faults.py` | 4.8M events. 9 builds with a killed, erased, paused or slow worker gave the same responses as 2 without. The log shows the recomputation of single copies. |
+
+## Changed tests since 983d3147
+
+These checks were removed although their promise or mechanism remains. They are restored, and pass.
+
+- The simulation of deletions and failovers accepted any subset of the live item neighbors, even none. It now requires each entry whose cell no deleted user can have taken.
+- A mapped file doesn't delay the release of later ones. A paused subscriber doesn't retain a closed sender. A delayed handshake doesn't shift the times.
+- Deleting 120,000 of 150,000 live users sets no flag, and alternating events and deletions leave a count unchanged.
+
+These follow a changed design, and stay:
+
+- The pool and the item queues after a deletion no longer equal those of a log without that user (journal-32).
+- A peak on one shard, and a dropped upsert, no longer flag all responses.
+- `shard_isolation` accepts a lost shard's users in the same version, once a server can have been lent.
+
+## Not checked in the second check
+
+Snapshots and byte limits at real sizes, since the graph is small; a disk that evicts a version; a zone's loss with over two shards. In that case, a server with over
+a quarter of its streams late changes no source before a connection's timeout of 4 s, so it should flag responses for that long. The first check's omissions remain too.
