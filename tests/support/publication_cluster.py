@@ -51,6 +51,7 @@ class RecordingHost:
 
     async def unload(self, version):
         del self.shards[version]
+        self.files[version] = None  # This ends the mapping.
 
     async def release_live_state(self, image_path):
         pass

@@ -1,6 +1,7 @@
 """A storage node's routes for its health and recovery, and the rule that only a voter's copies count."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 from aiohttp import web
@@ -23,7 +24,8 @@ _CATCH_UP_WAIT = 1.0  # A node that lacks nothing catches up within this time of
 class HealthRoutes:
     def __init__(self, config: Config, member: EtcdMember, repairer: SegmentRepairer) -> None:
         self._name, self._member, self._repairer = config.node.name, member, repairer
-        self._kernel_load = asyncio.get_running_loop().run_in_executor(None, load_merge_kernels)
+        # A restart waits for the default executor, and a first compilation takes minutes.
+        self._kernel_load = asyncio.get_running_loop().run_in_executor(ThreadPoolExecutor(1), load_merge_kernels)
 
     def add_routes(self, application: web.Application) -> None:
         @web.middleware
