@@ -151,3 +151,7 @@ These follow a changed design, and stay:
 
 Snapshots and byte limits at real sizes, since the graph is small; a disk that evicts a version; a zone's loss with over two shards. In that case, a server with over
 a quarter of its streams late changes no source before a connection's timeout of 4 s, so it should flag responses for that long. The first check's omissions remain too.
+
+A later campaign with wraps, on the source of 75311a01, timed out through an error of its workload. That waited for a version beyond a deletion, although the server's own build had
+cut the log after the wrap, and ended the flag in 5 s. The checks `publication`, `wrap_recovery` and `degradation` failed for that reason, and the others passed on 90,244 operations.
+The workload is corrected, but has not run since.

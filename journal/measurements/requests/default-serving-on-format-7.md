@@ -62,3 +62,15 @@ in one local profile of 0.5.1 and one of 983d3147, kernels had 48% of the reques
 Within the engine, the counters and other features of the 256 candidates take about 22%, list and queue reads 20%, IDs and JSON 17%, the summation 17%, selection 10% and the network 5%.
 Cache misses dominate the first three: about 700 lines, at 18 to 29 ns each on that machine. So the next gains need fewer misses or fewer system calls, and not faster arithmetic:
 a smaller counter, no counter read for an item that has none, and several requests per `recv` and `send`.
+
+## With the ring and changed words
+
+`benchmarks.serving --nodes 1000000 --set ranking.tune=false --rate 100000 --seconds 6`, in 8 shards, gave these responses per CPU-second in alternating runs. All 100 sampled rankings of each equalled the reference.
+
+| Pair | 0.5.1 | 75311a01 | The main processes' µs per response |
+| --- | --: | --: | --- |
+| Quiet | 18,961 | 16,521 | 12.4 and 17.8 |
+| The host withheld 140 to 320 core-seconds, and both refused requests | 12,309 | 10,381 | 18.5 and 25.2 |
+| The same | 12,658 | 13,015 | 17.9 and 21.1 |
+
+So a response probably costs a seventh more at 1.85 events per request. The request processes are equal, and the live state and ingest take the difference.
