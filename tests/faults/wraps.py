@@ -79,10 +79,10 @@ class WrapWorkload(Workload):
             Operation("fault", "delete_after_wrap server-all", "", read_time()),
             dataset.get_dated_users(index),
         )
-        await asyncio.gather(*map(self._wrap_ring, user_ids))
+        offsets = await asyncio.gather(*map(self._wrap_ring, user_ids))
         await asyncio.sleep(dataset.POOL_MAX_LAG)  # A deletion would otherwise pass these events.
-        result = await self._write_until_saved("delete_dated", key, "/v1/users/delete", {"user_ids": user_ids})
-        await self._wait_for_events(result["offset"])
+        await self._write_until_saved("delete_dated", key, "/v1/users/delete", {"user_ids": user_ids})
+        await self._wait_for_events(max(offsets))  # In a version that has read them, the deletion is exact.
         fault.result = {"during_switch": False, "removed_at": read_time(), "recovered_at": read_time()}
         self._recorder.append_operation(fault)
 
