@@ -2,6 +2,7 @@
 
 It runs sessions of users whom the load never uses, drawn by activity, so it knows all their live events. A session
 ends with three new items, whose queues hold only that user's own items, and then with requests to rotating servers.
+The users belong to one shard, so the reference needs only as much disk as a server.
 
 The U2I2I response must equal the reference's items, scores and order. That covers the history, the live seeds, the
 item lists, the exclusions and the item IDs. The default response must omit the seen items, and flag exactly the
@@ -33,6 +34,7 @@ from benchmarks.remote_load import write_record
 from coengage import Client
 from coengage.config import load_config
 from coengage.core.manifest import Manifest
+from coengage.core.slots import SLOT_COUNT, compute_slot, get_shard_slots
 from coengage.core.tasks import map_concurrently
 from coengage.evaluation.synthetic import LiveTraffic, Population
 from coengage.events.timestamps import get_time_ms
@@ -58,12 +60,13 @@ class Sample(NamedTuple):
     time_ms: int
 
 
-def generate_round(population, generator, run_index):
-    """Return some idle users, and their sessions. The first user's session has only the new items."""
+def generate_round(population, generator, run_index, slots):
+    """Return some idle users in `slots`, and their sessions. The first user's session has only the new items."""
     stride = MAX_RUN_COUNT * COHORT_COUNT
-    users = population.draw_active_users(generator, np.zeros(USERS_PER_ROUND))
+    users = population.draw_active_users(generator, np.zeros(USERS_PER_ROUND * SLOT_COUNT))
     users = np.minimum(users // stride, population.user_count // stride - 2) * stride
     users += run_index * COHORT_COUNT + IDLE_COHORT
+    users = users[[compute_slot(b"%d" % user) in slots for user in users]][:USERS_PER_ROUND]
 
     class RoundPopulation(Population):
         def draw_active_users(self, generator, times_ms):
@@ -86,18 +89,23 @@ def sum_batch(events):
     return {"distinct_count": len(rows), "checksum": compute_checksum(rows)}
 
 
-def collect_samples(client, population, run_index, max_lag, seconds, output, batches, samples):
+def read_manifest(client):
+    return Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
+
+
+def collect_samples(client, population, run_index, shard, max_lag, seconds, output, batches, samples):
     """Append each acknowledged batch to `batches`, and put each response that is not degraded into `samples`."""
     generator, manifests, start_time = np.random.default_rng(run_index), {}, time.time()
+    slots = get_shard_slots(shard, read_manifest(client).shard_count)
     while time.time() < start_time + seconds:
-        users, events = generate_round(population, generator, run_index)
+        users, events = generate_round(population, generator, run_index, slots)
         batches.append(send_logged_events(client, events))
         time.sleep(max_lag)
         for user, is_default in itertools.product(users, (False, True)):
             query = f"user_id={user}" + ("" if is_default else "&sources=u2i2i")
             response = json.loads(body := client.send_request("GET", f"/v1/recommendations?{query}"))
             if (version := response["version"]) not in manifests:
-                manifests[version] = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
+                manifests[version] = read_manifest(client)
             request = Request(str(user).encode(), **({} if is_default else {"sources": U2I2I}))
             if not response["pool_degraded"]:
                 samples.put(Sample(manifests[version], len(batches), request, body, get_time_ms()))
@@ -105,10 +113,10 @@ def collect_samples(client, population, run_index, max_lag, seconds, output, bat
     samples.put(None)
 
 
-def load_reference(manifest, config, directory):
+def load_reference(manifest, shard, config, directory):
     async def fetch_files():
         async with FileClient(config) as client:
-            files = [file for file in manifest.serving_files if not (directory / file.name).exists()]
+            files = [file for file in manifest.get_serving_files(shard) if not (directory / file.name).exists()]
             await map_concurrently(lambda file: client.download(file, directory / file.name, sync=False), files, 4)
 
     for path in directory.glob("*/"):
@@ -116,7 +124,7 @@ def load_reference(manifest, config, directory):
             shutil.rmtree(path)
     asyncio.run(fetch_files())
     with patch.object(ShardFiles, "get_item_counts", return_value=[]):  # A million rows, which only trending reads.
-        return ReferenceEngine(manifest, directory)
+        return ReferenceEngine(manifest, directory, shards=range(shard, shard + 1))
 
 
 def check_sample(reference, sample, now_ms):
@@ -139,19 +147,20 @@ def check_sample(reference, sample, now_ms):
 @click.option("--nodes", default=50_000_000)
 @click.option("--user-share", default=0.65)
 @click.option("--run-index", type=click.IntRange(0, MAX_RUN_COUNT - 1), default=0, help="New for each run on a log.")
+@click.option("--shard", default=0, help="Of the sampled users.")
 @click.option("--seconds", default=60)
 @click.option("--output", type=Path, required=True, help="The record of the sent events, for `remote_load report`.")
-def main(endpoints, config_path, directory, nodes, user_share, run_index, seconds, output):
+def main(endpoints, config_path, directory, nodes, user_share, run_index, shard, seconds, output):
     config, batches, samples, outcomes = load_config(config_path), [], queue.SimpleQueue(), Counter()
     client = Client(endpoints, api_key=os.getenv("COENGAGE_API_KEY"), timeout=60)
-    arguments = client, Population(nodes, user_share=user_share), run_index, config.serving.pool_max_lag
+    arguments = client, Population(nodes, user_share=user_share), run_index, shard, config.serving.pool_max_lag
     threading.Thread(target=collect_samples, args=(*arguments, seconds, output, batches, samples), daemon=True).start()
     reference, applied_count = None, 0
     while sample := samples.get(timeout=120):
         if reference is None or reference.manifest != sample.manifest:
             reference = None  # Its mappings would keep the deleted files on disk.
             gc.collect()
-            reference, applied_count = load_reference(sample.manifest, config, directory), 0
+            reference, applied_count = load_reference(sample.manifest, shard, config, directory), 0
         for events in batches[applied_count : sample.batch_count]:
             reference.apply_events(events, get_time_ms())
         applied_count, outcome = sample.batch_count, "equal" if sample.request.sources == U2I2I else "consistent"

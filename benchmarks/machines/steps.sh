@@ -30,10 +30,17 @@ run_in_background() {  # NAME COMMAND...
   echo $! > "$STATE_DIRECTORY/$1.pid"
 }
 
+assign_zones() {  # Prints the arguments as HOSTS of `coengage init`, in three zones by turns.
+  local index=0 host
+  for host in "$@"; do
+    echo "$host@zone-$((index++ % 3))"
+  done | paste -sd,
+}
+
 create_cluster() {  # SETTINGS_FILE. Run it once, on any machine.
   coengage init --output-directory "$CONFIG_DIRECTORY" --config "$1" --data-directory "$STATE_DIRECTORY" --no-public-tls \
-    --storage "${STORAGE_HOSTS// /,}" --controllers "${STORAGE_HOSTS%% *}" --servers "${SERVER_HOSTS// /,}" \
-    --workers "${WORKER_HOSTS// /,}" > /dev/null
+    --storage "$(assign_zones $STORAGE_HOSTS)" --controllers "$(assign_zones ${STORAGE_HOSTS%% *})" \
+    --servers "$(assign_zones $SERVER_HOSTS)" --workers "$(assign_zones $WORKER_HOSTS)" > /dev/null
 }
 
 start_sampler() {
@@ -71,8 +78,8 @@ compile_build_kernels() {  # On the workers, so that the first build's times don
   python -c "import coengage; coengage.Recommender.fit('$STATE_DIRECTORY/small')"
 }
 
-generate_log() {  # On the workers.
-  coengage generate $POPULATION --part $(find_part $WORKER_HOSTS) --output-directory s3://bucket/events
+generate_log() {  # HOST..., on those machines.
+  coengage generate $POPULATION --part $(find_part "$@") --output-directory s3://bucket/events
 }
 
 import_items() {  # On the clients.
@@ -94,6 +101,12 @@ send_requests() {  # LABEL START_TIME SECONDS RATE STYLE [OPTION...], on the cli
   run_in_background "$1-$5" python -m benchmarks.remote_load send-requests $SERVER_URLS $POPULATION \
     --part $(find_part $CLIENT_HOSTS) --start-time "$2" --seconds "$3" --rate "$4" --style "${@:5}" \
     --output "$OUTPUT_DIRECTORY/$1-$5.json.gz"
+}
+
+check_rankings() {  # LABEL SECONDS RUN_INDEX, on a machine whose disk holds one shard's files.
+  run_in_background "$1-reference" python -m benchmarks.remote_reference_check $SERVER_URLS $POPULATION \
+    --config "$CONFIG_DIRECTORY/hosts/${STORAGE_HOSTS%% *}/controller-0.toml" --directory "$STATE_DIRECTORY/reference" \
+    --seconds "$2" --run-index "$3" --output "$OUTPUT_DIRECTORY/$1-reference.json.gz"
 }
 
 save_samples() {

@@ -61,8 +61,9 @@ class Engagement(NamedTuple):
 
 
 class ReferenceGraph:
-    def __init__(self, manifest, directory):
-        shards = [ShardFiles(manifest, shard, directory) for shard in range(manifest.shard_count)]
+    def __init__(self, manifest, directory, shards=None):
+        """With a range of `shards`, the other shards' users are unknown."""
+        shards = [ShardFiles(manifest, shard, directory) for shard in shards or range(manifest.shard_count)]
         self.files = shards[0]
         self._parts = [
             sorted({part.first_index: part for files in shards for part in files.get_parts(table)}.values())
@@ -91,8 +92,11 @@ class ReferenceGraph:
 
     def _find_node(self, table, node_id):
         """Return the index (or None) and the codes."""
-        indexes = range(self.files.get_boundaries(table)[-1])
-        index = bisect.bisect_left(indexes, hash_id(node_id), key=lambda index: hash_id(self.read_id(table, index)))
+        parts = self._parts[table]
+        indexes = range(parts[0].first_index, parts[-1].end_index) if parts else range(0)
+        index = indexes.start + bisect.bisect_left(
+            indexes, hash_id(node_id), key=lambda index: hash_id(self.read_id(table, index))
+        )
         if index not in indexes or self.read_id(table, index) != node_id:
             return None, []
         arrays, row = self._locate_row(table, index)
@@ -175,9 +179,9 @@ def get_queue_position(user_id, role):
 
 
 class ReferenceEngine:
-    def __init__(self, manifest, directory, pool_window=900):
+    def __init__(self, manifest, directory, pool_window=900, shards=None):
         self.manifest, self.ranking = manifest, manifest.ranking
-        self.graph = ReferenceGraph(manifest, directory)
+        self.graph = ReferenceGraph(manifest, directory, shards)
         self.pool = ReferencePool(self.graph.files.branch_count, pool_window)
         self.users, self.hidden_items, self.live_items = {}, set(), set()
         self.attributes = ReferenceAttributes()
