@@ -1,8 +1,11 @@
 import os
+import shutil
 import subprocess
 import sys
 
 import pytest
+
+import coengage
 
 
 @pytest.mark.parametrize(("pattern", "size"), [("*.nbi", 0), ("*.nbc", 100)])
@@ -38,3 +41,18 @@ print(mix_bits(numpy.uint64(1)), len(mix_bits.stats.cache_hits))
         for mode in ("read-only", "writable", "read-only")
     ]
     assert outputs == [[outputs[1][0], hit_count] for hit_count in (b"0", b"0", b"1")]
+
+
+def test_another_installation_uses_the_cache_until_an_imported_module_changes(tmp_path):
+    def count_cache_hits(**variables):
+        source = """import numpy; from coengage.core.ids import mix_bits
+mix_bits(numpy.uint64(1)); print(len(mix_bits.stats.cache_hits))"""
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "kernels"), **variables}
+        return int(subprocess.check_output([sys.executable, "-c", source], env=environment))
+
+    shutil.copytree(coengage.__path__[0], tmp_path / "coengage")
+    assert count_cache_hits() == 0
+    assert count_cache_hits(PYTHONPATH=str(tmp_path)) == 1
+    with (tmp_path / "coengage/core/slots.py").open("a") as file:
+        file.write("CHANGED = True\n")
+    assert count_cache_hits(PYTHONPATH=str(tmp_path)) == 0

@@ -7,6 +7,11 @@ from numba.core.caching import CompileResultCacheImpl, FunctionCache, UserProvid
 
 
 class _Locator(UserProvidedCacheLocator):  # type: ignore[misc]
+    @classmethod
+    def get_suitable_cache_subpath(cls, py_file: str) -> str:
+        """The cache directory already identifies the module, so installations of the same source share kernels."""
+        return ""
+
     def ensure_cache_path(self) -> None:
         with contextlib.suppress(OSError):
             super().ensure_cache_path()

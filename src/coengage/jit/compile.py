@@ -41,7 +41,9 @@ def _hash_source(path: Path) -> str:
     """Return a digest of the module at `path` and of the coengage modules that it imports, transitively."""
     source = path.read_text(encoding="utf-8")
     digests = map(_hash_source, _list_imported_paths(source))
-    return xxhash.xxh3_64_hexdigest("".join([str(path), str(numba.config.BOUNDSCHECK), source, *digests]).encode())
+    name = str(path).removeprefix(str(_PACKAGE_DIRECTORY))
+    settings = f"{numba.__version__} {numba.config.BOUNDSCHECK}"
+    return xxhash.xxh3_64_hexdigest("".join([name, settings, source, *digests]).encode())
 
 
 def get_declared_types(function: Callable[..., Any]) -> tuple[Any, ...] | None:
