@@ -32,7 +32,7 @@ def replace_unwritable_cache(directory: Path) -> None:
     if all(os.access(kernel.stats.cache_path, os.W_OK) or is_compiled(kernel) for kernel in _KERNELS):
         return
     for kernel in _KERNELS:
-        source_hash = Path(kernel.stats.cache_path).parent.name  # See `compile_kernel`.
+        source_hash = Path(kernel.stats.cache_path).name  # See `compile_kernel`.
         numba.config.CACHE_DIR = str(directory.absolute() / source_hash)
         kernel._cache = KernelCache(kernel.py_func)
     numba.config.CACHE_DIR = os.environ["NUMBA_CACHE_DIR"] = str(directory.absolute())
