@@ -90,6 +90,7 @@ and link its successor from its first paragraph.
 - [One route table, and one budget for reads](decisions/requests/route-table.md)
 - [Choosing a replica](decisions/requests/slow-replicas.md)
 - [Typed kernel arguments](decisions/requests/typed-kernels.md)
+- [The time to compile the kernels](decisions/requests/compile-time.md)
 
 ### Publication
 

@@ -23,6 +23,8 @@ from coengage.jit.types import ArrayType, StructType, get_numba_type
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 _COMPILE_LOCK_TIMEOUT = 30.0
+# Without a value, `forceinline` is inherited from the caller that happens to compile a kernel first.
+_DEFAULT_OPTIONS = {"nogil": True, "error_model": "numpy", "forceinline": False}
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _IMPORT_PATTERN = re.compile(r"^from coengage\.([\w.]+) import (\([^)]*|.*)", re.MULTILINE)
 
@@ -89,7 +91,7 @@ def compile_kernel(*, cache: bool = True, **options: Any) -> Callable[[Function]
         cache_directory = cache_root / _hash_source(Path(function.__code__.co_filename))
         numba.config.CACHE_DIR = str(cache_directory)
         try:
-            kernel = numba.njit(**{"nogil": True, "error_model": "numpy", **options})(function)
+            kernel = numba.njit(**_DEFAULT_OPTIONS | options)(function)
             if cache:
                 kernel._cache = KernelCache(function)
         finally:

@@ -15,13 +15,13 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 
 from coengage.jit.compile import compile_kernel
+from coengage.jit.link_only import LinkOnlyCompiler
 
 # Kernels on raw memory allocate nothing, so they need no reference counting.
 compile_entry = compile_kernel(_nrt=False, no_cfunc_wrapper=True)
-compile_helper = compile_kernel(_nrt=False, no_cfunc_wrapper=True, no_cpython_wrapper=True, cache=False)
-compile_inline = compile_kernel(
-    _nrt=False, no_cfunc_wrapper=True, no_cpython_wrapper=True, cache=False, forceinline=True
-)
+_CALLEE_OPTIONS = {"no_cfunc_wrapper": True, "no_cpython_wrapper": True, "pipeline_class": LinkOnlyCompiler}
+compile_helper = compile_kernel(_nrt=False, cache=False, **_CALLEE_OPTIONS)
+compile_inline = compile_kernel(_nrt=False, cache=False, forceinline=True, **_CALLEE_OPTIONS)
 
 _BYTE, _INT32, _INT64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
 
