@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import ssl
+from pathlib import Path
 
 import httpx
 import psutil
@@ -91,6 +92,15 @@ def is_port_open_to_strangers(port):
     return False
 
 
+def find_secondary_thread(pid):
+    """Return the ID of a thread, other than the main one, that blocks no signal. An allocator's thread blocks all."""
+    return next(
+        int(path.name)
+        for path in Path(f"/proc/{pid}/task").iterdir()
+        if int(path.name) != pid and "SigBlk:\t0000000000000000" in (path / "status").read_text()
+    )
+
+
 def test_internal_ports_need_the_secrets_and_a_signal_during_a_pause_stops_the_cluster(tmp_path):
     with LocalCluster(tmp_path, shards=1, replicas=1, workers=1, storage_nodes=1) as cluster:
         assert all(path.stat().st_mode & 0o077 == 0 for path in (cluster.data_directory / "secrets").iterdir())
@@ -117,7 +127,7 @@ def test_internal_ports_need_the_secrets_and_a_signal_during_a_pause_stops_the_c
         cluster.process.send_signal(signal.SIGSTOP)
         wait_until(lambda: psutil.Process(cluster.process.pid).status() == psutil.STATUS_STOPPED, "the pause")
         # The kernel gives a signal that arrives during a pause to whichever thread resumes first.
-        thread_id = max({thread.id for thread in psutil.Process(cluster.process.pid).threads()} - {cluster.process.pid})
+        thread_id = find_secondary_thread(cluster.process.pid)
         assert ctypes.CDLL(None).tgkill(cluster.process.pid, thread_id, signal.SIGTERM) == 0
         cluster.process.send_signal(signal.SIGCONT)
         assert cluster.process.wait(60) == 0
