@@ -14,6 +14,7 @@ from tests.support.waiting import wait_until
 
 FILE_COUNT = 4096  # They make 16 bundles.
 DELETED_USER = "0"  # The most active one.
+# It is sent as backfill, which has a write ID. `rows_read` would count the copies of a hedged live write.
 EARLIER_EVENT = {"user_id": "1", "item_id": "earlier", "timestamp": 1_600_000_000_000}
 CONFIG = {"node": {"threads": 1}, "ranking": {"tune": False}}
 
@@ -65,7 +66,7 @@ def test_import_on_workers_survives_faults_and_equals_an_ordinary_import(tmp_pat
         start, end = (len(events) * bound // FILE_COUNT for bound in (index, index + 1))
         pyarrow.csv.write_csv(events[start:end], directory / f"{index}.csv")
     with LocalCluster(tmp_path / "ordinary", CONFIG, shards=1, replicas=1) as cluster, Client(cluster.url) as client:
-        client.send_events([EARLIER_EVENT])
+        client.send_events([EARLIER_EVENT], backfill=True)
         client.send_events(events, backfill=True)
         client.delete_users(DELETED_USER)
         expected = read_results(client)
@@ -75,7 +76,7 @@ def test_import_on_workers_survives_faults_and_equals_an_ordinary_import(tmp_pat
     with run_s3_server(tmp_path) as s3_server:
         config = CONFIG | {"log": {"archive": s3_server.get_url("archive")}}
         with LocalCluster(tmp_path / "workers", config, shards=1, replicas=1) as cluster, Client(cluster.url) as client:
-            client.send_events([EARLIER_EVENT])
+            client.send_events([EARLIER_EVENT], backfill=True)
             result = run_import_with_faults(cluster, client, directory)
             assert (result["accepted"], result["repeated_file_count"]) == (len(events), 0)
             assert read_results(client) == expected
