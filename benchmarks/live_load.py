@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import json
 import multiprocessing
+import os
 import signal
 import time
 import tomllib
@@ -58,7 +59,8 @@ async def send_events(endpoints, population, rate, start_time, seconds, seed):
             await send_batch(time.monotonic())
             await asyncio.sleep(0.05 if latencies[-1] == np.inf else 0)
 
-    options = {"connector": aiohttp.TCPConnector(limit=2000), "headers": {"Content-Type": ARROW_MEDIA_TYPE}}
+    headers = {"Content-Type": ARROW_MEDIA_TYPE, "Authorization": f"Bearer {os.getenv('COENGAGE_API_KEY')}"}
+    options = {"connector": aiohttp.TCPConnector(limit=2000), "headers": headers}
     async with aiohttp.ClientSession(**options) as session, asyncio.TaskGroup() as tasks:
         await asyncio.sleep(start_time - time.monotonic())
         for _ in range(0 if rate else BURST_REQUESTS_PER_SENDER):

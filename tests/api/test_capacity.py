@@ -11,6 +11,7 @@ from coengage.cli.capacity.model import Layout, Machine, Scenario, Workload, loa
 from coengage.cli.capacity.planner import WORKER_COUNTS, plan_capacity
 from coengage.cli.plan import command
 from coengage.core.errors import InvalidInputError
+from coengage.core.memory_division import MemoryDivision
 
 MACHINE = Machine(32, 256 << 30, 3e9)
 
@@ -108,13 +109,12 @@ def test_servers_follow_the_list_share_and_the_resident_versions():
 
 
 def test_server_memory_is_that_of_the_measured_run():
-    """The figures are those of the last version of `tests.faults.growth_run`, before it had an ingest process."""
+    """The figures are those of the last version of `tests.faults.growth_run`, with that run's division."""
     workload = Workload(775e3, 1725e3, 40.4e6, 1000, 100, refresh_seconds=100)
-    ingest_bytes = 210e6
-    machine = Machine(4, (2 << 30) + ingest_bytes / (1 - 0.1 - 1 / 8))  # With its slack and live share.
-    plan = plan_capacity(workload, machine, 2, 1200, worker_count=1, shard_count=2, server_count=4, process_count=1)
-    assert plan.server_memory_bytes - ingest_bytes == pytest.approx(1724 << 20, rel=0.1)
-    assert plan.replicated_list_share == pytest.approx(0.31, abs=0.1)
+    memory = MemoryDivision(*(mib << 20 for mib in (2048, 531, 256, 1056, 512)))
+    scenario = create_scenario({"memory": memory}, workload, Machine(4, 2 << 30), Layout(2, 4))
+    assert scenario.server_memory_bytes == pytest.approx(1724 << 20, rel=0.1)
+    assert scenario.list_share == pytest.approx(0.31, abs=0.1)
 
 
 def test_server_memory_and_list_share_are_those_of_the_run_with_40_servers():
@@ -131,15 +131,15 @@ def test_half_of_the_replicas_carry_all_requests_only_in_a_swap():
     assert 3 * swapped["min_server_disk_bytes"] == pytest.approx(swapped["roles"]["server"]["disk_bytes"])
 
 
-def test_ring_may_pass_its_build_threshold_only_during_a_build():
+def test_ring_requests_no_build_before_one_is_due():
     def has_live_memory(due_share, build_seconds):
         scenario = Scenario(Workload(1, 1, 1, 1e6), MACHINE, Layout())
         limit = scenario.estimate_ring_bytes(scenario.workload.refresh_seconds) / due_share
         known_values = {"live_event_limit": limit, "build_seconds": build_seconds}
         return create_scenario(known_values, scenario.workload, MACHINE, Layout()).has_live_memory
 
-    assert has_live_memory(0.7, 1200)
-    assert not has_live_memory(0.7, 1800) and not has_live_memory(0.8, 1)
+    assert has_live_memory(0.7, 500)
+    assert not has_live_memory(0.7, 700) and not has_live_memory(0.8, 1)
 
 
 def test_attributes_take_memory_on_every_server():

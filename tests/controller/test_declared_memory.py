@@ -52,6 +52,11 @@ def test_versions_that_share_the_memory_leave_the_slack(limit, process_bytes, ev
     assert total_bytes <= 0.9 * limit or (memory.is_overcommitted() and memory.graph_bytes == MIN_GRAPH_BYTES)
 
 
+def test_ring_of_a_small_server_holds_90_million_events_beside_the_largest_version():
+    memory = divide_memory(int(23.5 * GIB), 2 * GIB)
+    assert memory.get_live_limits(memory.graph_bytes).divide_memory().ring_bytes > 40 * 90e6
+
+
 def test_version_still_takes_a_half_after_a_restart_with_larger_processes():
     version_bytes = divide_memory(2 * GIB, 400 * MIB).graph_bytes // 2
     assert divide_memory(2 * GIB, 420 * MIB).count_halves(version_bytes) == 1

@@ -118,10 +118,8 @@ def generate_filler_events():
 
 
 def generate_flood_events(batch):
-    """Return 10 MB of new item IDs. One user has them all, so that no cluster's queue overflows."""
-    return _create_events(
-        [f"flood-{batch // 8}"], [f"flood-{batch}-{index}-".ljust(250, "x") for index in range(40_000)]
-    )
+    """Return one user's events on new items. They exceed a ring's partition, so no build can prevent the wrap."""
+    return _create_events([f"flood-{batch}"], [f"flood-{batch}-{index}" for index in range(200_000)])
 
 
 def _find_ring_neighbor(prefix, user_id):

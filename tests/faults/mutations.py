@@ -268,8 +268,8 @@ MUTATIONS = {
     "flagged_wrap_of_others": Mutation(
         "kept_events",
         "roles/server/feed/live_feed.py",
-        "self._is_obsolete = chunk.is_obsolete",
-        "self._is_obsolete = chunk.is_obsolete or self.fill_monitor.has_lost_events()",
+        "tables.is_obsolete = chunk.is_obsolete",
+        "tables.is_obsolete = chunk.is_obsolete or self.fill_monitor.has_lost_events()",
         node_groups=WORKER,
         create_workload=WrapWorkload,
     ),

@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+import gc
 import json
 import socket
+import tracemalloc
 from unittest.mock import AsyncMock
 
 import pytest
 
 from coengage.core.clock import read_clock
-from coengage.core.errors import OverloadError
+from coengage.core.errors import OverloadError, UnavailableError
 from coengage.core.write_ids import generate_write_id
 from coengage.events.timestamps import get_time_ms
 from coengage.roles.server.app.body_decoders import CostQueue
@@ -21,6 +23,8 @@ from coengage.roles.server.ingest.channel import IngestClient, WriteHead, accept
 from coengage.roles.server.ingest.service import IngestService
 from coengage.roles.server.runtime.metrics import INGEST_ROW, METRICS_ROW_BYTES, Counter, SharedMetrics
 from coengage.roles.server.runtime.shared_memory import SharedFile
+
+MAX_BODY_BYTES = 2 << 20
 
 
 @pytest.fixture
@@ -49,7 +53,7 @@ async def post_events(log, metrics):
         service.handle_write(connection, write)
 
     context, connections = IngestContext(log.config, log.writer), set()
-    service = IngestService(RouteTable(ROUTES), context, metrics, AsyncMock(return_value=None))
+    service = IngestService(RouteTable(ROUTES), context, metrics, AsyncMock(return_value=None), MAX_BODY_BYTES)
     client_connector, service_connector = socket.socketpair(type=socket.SOCK_DGRAM)
     with service_connector, (client := IngestClient(client_connector.detach()))._connector:
         accept_connections(service_connector, handle_write)
@@ -110,6 +114,47 @@ async def test_copies_of_a_small_body_with_a_write_id_are_saved_once(log, post_e
     first, _, copy = await asyncio.gather(*posts, post_events([create_event("user")], headers))
     assert first[0] == 200 and first == copy == await post_events([create_event("user")], headers)
     assert sorted(row[0] for row in await log.read_all_rows()) == ["other", "user"]
+
+
+def create_large_batch(size):
+    return [create_event(f"{number:0200}") for number in range(size // 235)]
+
+
+async def test_bodies_in_progress_are_limited_and_leave_room_for_small_ones(log, post_events, monkeypatch):
+    async def send_when_resumed(*arguments):
+        await is_resumed.wait()
+        return await send_request(*arguments)
+
+    is_resumed, send_request = asyncio.Event(), log.writer._relay.send_request
+    monkeypatch.setattr(log.writer._relay, "send_request", send_when_resumed)
+    batches = [create_large_batch(size) for size in (1_000_000, 1_000_000, 300_000, 200_000, 400_000)]
+    posts = list(map(post_events, batches))
+    await posts[-1]
+    is_resumed.set()
+    assert [status for status, _ in await asyncio.gather(*posts)] == [200, 200, 503, 200, 503]
+    assert (await post_events(oversized := create_large_batch(2 * MAX_BODY_BYTES)))[0] == 200
+    assert len(await log.read_all_rows()) == sum(map(len, (*batches[:2], batches[3], oversized)))
+
+
+@pytest.mark.parametrize("size", [200_000, 400_000])
+async def test_failed_writes_free_their_memory_without_a_garbage_collection(log, post_events, monkeypatch, size):
+    """Large writes create few objects, so they don't start a collection."""
+
+    async def refuse_request(*_):
+        try:
+            raise TimeoutError
+        except TimeoutError as error:
+            raise UnavailableError("no relay answers") from error
+
+    assert (await post_events(batch := create_large_batch(size)))[0] == 200
+    monkeypatch.setattr(log.writer._relay, "send_request", refuse_request)
+    with contextlib.ExitStack() as stack:
+        stack.callback(gc.enable)
+        stack.callback(tracemalloc.stop)
+        gc.disable()
+        tracemalloc.start()
+        assert [(await post_events(batch))[0] for _ in range(40)] == [503] * 40
+        assert tracemalloc.get_traced_memory()[0] < 20 * size
 
 
 async def test_cheap_work_passes_expensive_work_which_is_refused_first():

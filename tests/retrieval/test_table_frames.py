@@ -153,6 +153,19 @@ def test_snapshot_blocks_an_item_whose_last_live_user_is_deleted_and_whose_row_i
     assert list_blocked_items() == ITEM_IDS[:1]
 
 
+@pytest.mark.parametrize(("kept_count", "deleted_count"), [(256, 0), (512, 100), (255, 300), (0, 256), (0, 600)])
+def test_item_without_a_counter_part_stays_while_it_has_live_events(tmp_path, monkeypatch, kept_count, deleted_count):
+    monkeypatch.setattr(counter_parts, "_MIN_ROW_COUNT", 1)
+    server = Server(write_graph(Graph(ITEM_IDS[:2], {"user-0": [(ITEM_IDS[0], 1, 0)]}), tmp_path), tmp_path, 0)
+    user_ids = [f"live-{number}" for number in range(kept_count + deleted_count)]
+    server.apply_events([(user_id, ITEM_IDS[0]) for user_id in user_ids])
+    server.apply_events([(f"other-{number}", ITEM_IDS[1]) for number in range(10_000)])  # They take the shared row.
+    server.writer.apply_deletions(create_deletions(["user-0", *user_ids[kept_count:]]))
+    keys, live = np.arange(2, dtype=np.uint32), server.shard.live
+    assert server.shard.read_item_ids(keys[read_bits(live.items.blocked.values, keys)]) == ITEM_IDS[: not kept_count]
+    assert not live.status.has_inexact_removal
+
+
 @pytest.mark.parametrize("shard_count", [1, 3, 10, 16, 20, 256])
 def test_each_stripe_has_one_shard(shard_count):
     stripes = [stripe for shard in range(shard_count) for stripe in get_shard_stripes(shard, shard_count)]

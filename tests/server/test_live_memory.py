@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
@@ -11,7 +12,7 @@ from coengage.core.memory_division import LiveLimits
 from coengage.live.version_size import estimate_version_bytes
 from coengage.log.tail.subscription import LogChunk
 from coengage.publication.records import BuildStatus
-from coengage.publication.store import SERVER_BUILD_REQUEST_KEY
+from coengage.publication.store import SERVER_BUILD_REQUEST_KEY, encode_record
 from coengage.retrieval.requests import U2U2I
 from coengage.retrieval.shard import Shard
 from coengage.roles.server.runtime.shared_memory import SharedFile
@@ -27,9 +28,10 @@ from tests.support.waiting import wait_until_async
 MIB = 1 << 20
 
 
-async def requests_build(server):
+async def requests_build(server, last_build_seconds=None):
+    status = Mock(value=encode_record(BuildStatus(last_build_seconds=last_build_seconds)))
     with patch.object(build_requests, "request_successor", AsyncMock()) as request_successor:
-        await build_requests.check_live_state(None, 1, server.feed)
+        await build_requests.check_live_state(Mock(get=AsyncMock(return_value=status)), 1, server.feed)
     return request_successor.called
 
 
@@ -51,6 +53,27 @@ async def test_ring_requests_a_build_before_it_wraps(cluster):
     assert list(dict.fromkeys(states)) == [(False, False), (True, False), (True, True)] and states == sorted(states)
     assert not server.recommend(SECOND_SHARD_USERS[100])["pool_degraded"]
     assert "oldest events since the cut were overwritten" in ";".join(server.feed.list_degradations())
+
+
+@pytest.mark.parametrize("build_minutes", [1, 15, 25])
+async def test_ring_requests_a_build_that_ends_before_it_wraps(cluster, build_minutes):
+    """Each step is a minute. The events double when the build starts."""
+    cluster.live_limits = LiveLimits(max_ring_bytes=8 * MIB)
+    server, steps = await cluster.start_server(1), itertools.count(1)
+
+    async def apply_step(user_count):
+        step = next(steps)
+        server.now_ms = NOW_MS + 60_000 * step
+        users = [f"{step}-{number}" for number in range(user_count)]
+        await server.apply_log([create_chunk(["seed"], step, users, acknowledged_at=server.now_ms)], step)
+        return step
+
+    while not await requests_build(server, 60 * build_minutes):
+        request_minute = await apply_step(1000)
+    for _ in range(build_minutes):
+        await apply_step(2000)
+    assert not server.feed.fill_monitor.has_lost_events()
+    assert request_minute > {1: 60, 15: 45, 25: 25}[build_minutes]  # The ring holds about 100 minutes.
 
 
 async def test_ring_requests_a_build_although_users_fill_its_parts_in_turn(cluster):

@@ -271,6 +271,13 @@ async def test_obsolete_version_counts_as_lagging(cluster):
     assert server.loaded.is_lagging() and server.loaded.is_replayed()
 
 
+async def test_obsolete_replica_flags_the_other_shards(cluster):
+    obsolete, peer = await cluster.start_server(1), await cluster.start_server(0)
+    await obsolete.feed.apply_chunk(LogChunk(read_at=read_clock(), offset=1, is_obsolete=True))
+    await peer.wait_for_streams(1)
+    assert get_response(peer)["pool_degraded"]
+
+
 async def test_replicas_have_all_protected_entries_after_a_deletion(cluster):
     user_ids = [user_id for user_id in SECOND_SHARD_USERS if compute_slot(user_id.encode()) >= 240][:10]
     chunks = [create_chunk(["seed", *(f"{user_id}-{row}" for row in range(3))], 1, [user_id]) for user_id in user_ids]

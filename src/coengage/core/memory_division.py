@@ -10,12 +10,14 @@ from coengage.core.errors import UnavailableError
 
 MIN_GRAPH_BYTES = 512 << 20  # The tables of two versions take up to half of this, even in a small graph.
 _MIN_LIVE_BYTES = 128 << 20
-_BUFFER_BYTES = 128 << 20  # Of the main process, for writes and replays.
 _SLACK_SHARE = 0.1  # For peaks of buffers, page tables and the page cache.
-_LIVE_SHARE, _MAX_LIVE_SHARE = 1 / 8, 1 / 2
-_RING_SHARE = 1 / 2  # Of a version's live memory. Item IDs and the changes of attributes get a quarter each.
+_MIN_LIVE_SHARE, _MAX_LIVE_SHARE = 1 / 8, 1 / 2  # Of the limit.
+# Of what the processes and the slack leave. A small server applies as many events during a build as a large one.
+_LIVE_SHARE, _AMPLE_LIVE_BYTES = 1 / 4, 8 << 30
+_RING_SHARE = 3 / 4  # Of a version's live memory. Item IDs and the changes of attributes get an eighth each.
 _MAX_REGISTERED_SHARE = 3 / 4
 BUILD_FILL = 3 / 4  # Of the ring, or of the room for new item IDs: a server then requests a build.
+BUILD_MARGIN = 2.5  # It does so earlier, unless the ring has room for this many times the events of a build's duration.
 TOLERANCE = 1.05  # The processes' size differs a little at each start. A version's excess takes live memory.
 
 
@@ -70,10 +72,11 @@ class MemoryDivision(NamedTuple):
 
 
 def divide_memory(limit: int, process_bytes: int, ring_bytes: int | None = None) -> MemoryDivision:
-    """`ring_bytes` is `serving.live_memory`."""
-    process_bytes += _BUFFER_BYTES
+    """`process_bytes` includes their buffers. `ring_bytes` is `serving.live_memory`."""
     requested_bytes = min(2 * (ring_bytes or 0) / _RING_SHARE, _MAX_LIVE_SHARE * limit)
-    live_bytes = int(max(requested_bytes, _LIVE_SHARE * limit, _MIN_LIVE_BYTES))
-    graph_bytes = max(int((1 - _SLACK_SHARE) * limit) - process_bytes - live_bytes, MIN_GRAPH_BYTES)
+    free_bytes = int((1 - _SLACK_SHARE) * limit) - process_bytes
+    default_bytes = max(min(_LIVE_SHARE * free_bytes, _AMPLE_LIVE_BYTES), _MIN_LIVE_SHARE * limit, _MIN_LIVE_BYTES)
+    live_bytes = int(max(requested_bytes, default_bytes))
+    graph_bytes = max(free_bytes - live_bytes, MIN_GRAPH_BYTES)
     max_ring_bytes = int(ring_bytes or min(2 * live_bytes, MAX_LIVE_MEMORY))
     return MemoryDivision(limit, process_bytes, live_bytes, graph_bytes, max_ring_bytes)

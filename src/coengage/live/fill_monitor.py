@@ -2,12 +2,13 @@
 
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.manifest import Manifest
-from coengage.core.memory_division import BUILD_FILL
+from coengage.core.memory_division import BUILD_FILL, BUILD_MARGIN
 from coengage.live.state import LiveState
 from coengage.live.users import PARTITION_COUNT, read_ring_ends
 
@@ -16,27 +17,34 @@ _MAX_MARK_COUNT = PARTITION_COUNT * _MARKS_PER_LAP + 1  # They span at least a l
 _MIN_FREED_SHARE = 1 / 16  # Of the item IDs' arena. A build for less would be repeated.
 
 
+class _Mark(NamedTuple):
+    """A run of events."""
+
+    start_ends: NDArray[np.int64]  # The rings' ends before it.
+    last_offset: int  # The highest up to its end.
+    last_time_ms: int  # Of its last acknowledgement.
+
+
 class FillMonitor:
     """Create it once the version's registered items are loaded. Any thread may call its queries during a write."""
 
     def __init__(self, live: LiveState, manifest: Manifest) -> None:
         self._live, self._log_offset, self._item_arena = live, manifest.log_offset, live.items.new_keys.arena
         self._ring_size = int(live.users.rings.values["size"][0])
-        # The rings' ends before a run of events, and the highest offset up to the end of that run.
-        self._marks: deque[tuple[NDArray[np.int64], int]] = deque([(read_ring_ends(live.users), 0)], _MAX_MARK_COUNT)
+        self._marks = deque([_Mark(read_ring_ends(live.users), 0, 0)], _MAX_MARK_COUNT)
         self._kept_bytes = self._item_arena.usage.size  # Of item IDs that the next version needs there too.
         # If this version could not hold the attribute records or the registered IDs, the next probably can't.
         lacks_records = manifest.memory is not None and manifest.attribute_offset < manifest.log_offset
         self._can_build_upserts = not lacks_records and not self._item_arena.usage.is_full
         self._dropped_offset, self._has_dropped_upsert = 0, False
 
-    def record_events(self, last_offset: int, ends: NDArray[np.int64]) -> None:
+    def record_events(self, last_offset: int, last_time_ms: int, ends: NDArray[np.int64]) -> None:
         """`ends` are those of the rings before the events' write."""
-        start_ends, offset = self._marks[-1]
+        start_ends, offset, _ = self._marks[-1]
         if (ends - start_ends).max() >= self._ring_size // _MARKS_PER_LAP:
-            self._marks.append((ends, max(offset, last_offset)))
+            self._marks.append(_Mark(ends, max(offset, last_offset), last_time_ms))
         else:
-            self._marks[-1] = start_ends, max(offset, last_offset)
+            self._marks[-1] = _Mark(start_ends, max(offset, last_offset), last_time_ms)
 
     def record_dropped_event(self, offset: int) -> None:
         self._live.status.has_dropped_events, self._dropped_offset = True, max(self._dropped_offset, offset)
@@ -63,11 +71,18 @@ class FillMonitor:
             or (self._can_build_upserts and has_full_attributes)
         )
 
+    def may_wrap_during_build(self, build_seconds: float) -> bool:
+        """Return whether a ring lacks room for BUILD_MARGIN times the events of the last `build_seconds`."""
+        recent_fill = self._get_ring_fill(self._log_offset, self._live.clock.now_ms - 1000 * build_seconds)
+        return self._get_ring_fill(self._log_offset) + BUILD_MARGIN * recent_fill >= 1
+
     def has_lost_events(self) -> bool:
         return self._get_ring_fill(self._log_offset) >= 1
 
-    def _get_ring_fill(self, offset: int) -> float:
-        """Return the share of the fullest ring that was allocated since the first event after `offset`."""
+    def _get_ring_fill(self, offset: int, time_ms: float = 0) -> float:
+        """Return the fullest ring's share that was allocated since the first event after `offset` and `time_ms`."""
         ends = read_ring_ends(self._live.users)
-        start_ends = next((start_ends for start_ends, last_offset in [*self._marks] if last_offset > offset), ends)
-        return float((ends - start_ends).max()) / self._ring_size
+        starts = (
+            mark.start_ends for mark in [*self._marks] if mark.last_offset > offset and mark.last_time_ms >= time_ms
+        )
+        return float((ends - next(starts, ends)).max()) / self._ring_size

@@ -51,6 +51,7 @@ class FrameWriter:
     def create_frame(self, offset: int, sections: list[Section], is_snapshot: bool = False) -> Frame:
         status = self._live.status
         is_incomplete = status.has_dropped_events or status.has_unknown_types or status.has_inexact_removal
+        is_incomplete = is_incomplete or self._tables.is_obsolete
         return Frame(offset, self._tables.deletion_offset, is_incomplete, self._live.clock.epoch, sections, is_snapshot)
 
     def discard_changes(self) -> None:

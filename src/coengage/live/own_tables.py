@@ -80,6 +80,7 @@ def create_removed_items(parts: CounterParts) -> RemovedItems:
         items=parts.items,
         counter_parts=parts,
         live_counts=_allocate_table(UInt8, item_count, item_count),
+        carries=allocate_array(int, word_count),
         words=allocate_array(int, word_count),
         used_indexes=allocate_array(UInt32, word_count),
         changes=create_change_set(word_count),

@@ -29,13 +29,14 @@ _MULTIPLIER = 0x61C88647  # Its product with a key fits in 63 bits. In a kernel,
 class RemovedItems(Struct):
     items: LiveItems
     counter_parts: CounterParts
-    # By index: this shard's counted events, modulo 256. An item with that many has a counter part.
-    live_counts: Bytes
+    live_counts: Bytes  # By index: this shard's counted events, modulo 256.
+    carries: Array[int]  # A hash table like `words`, of `count // 256 << 32 | key + 1`.
+    carry_count: int
     words: Array[int]  # A power of two. The words of an item are in one run of the linear probing.
     used_indexes: Array[UInt32]
     used_count: int
     changes: ChangeSet  # Of this shard's words.
-    is_full: bool  # Some deleted users are not counted.
+    is_full: bool  # Some deleted users or carries are not counted.
 
 
 def get_removed_word_count(item_count: int, shard_count: int) -> int:
@@ -70,6 +71,28 @@ def _find_word(removed: RemovedItems, key: int, shard: int) -> int:
     return index
 
 
+@compile_inline
+def _find_carry(removed: RemovedItems, key: int) -> int:
+    """Return the index of the item's word, or else of an empty one."""
+    carries, index = removed.carries, _get_first_index(removed, key)
+    while carries[index] != 0 and carries[index] & KEY_MASK != key + 1:
+        index = (index + 1) & (len(carries) - 1)
+    return index
+
+
+@compile_inline
+def _add_live_count(removed: RemovedItems, key: int, change: int) -> None:
+    count = removed.live_counts[key] + change
+    removed.live_counts[key] = count
+    if count >> 8 != 0:
+        index = _find_carry(removed, key)
+        removed.carry_count += removed.carries[index] == 0
+        if removed.carry_count > _MAX_LOAD * len(removed.carries):
+            removed.is_full = True
+        else:
+            removed.carries[index] = removed.carries[index] + (count >> 8 << 32) | key + 1
+
+
 @compile_helper
 def _set_live_user(removed: RemovedItems, key: int, has_live_user: bool) -> None:
     index = _find_word(removed, key, removed.counter_parts.shard)
@@ -102,9 +125,9 @@ def count_item_users(removed: RemovedItems, activities: Array[Activity], keys: A
                 removed.words[index] += 1 << _COUNT_SHIFT
                 mark_changed(removed.changes, index)
         elif activity.count_level != 0 and activity.flags & REMOVAL:
-            removed.live_counts[key] -= 1
+            _add_live_count(removed, key, -1)
         elif activity.count_level != 0:
-            removed.live_counts[key] += 1
+            _add_live_count(removed, key, 1)
             if removed.used_count != 0 and is_bit_set(removed.items.orphaned, key):
                 _set_live_user(removed, key, True)
                 _set_orphaned(removed, key, False)
@@ -138,7 +161,7 @@ def update_orphans(removed: RemovedItems, keys: Array[UInt32], degrees: Array[UI
         if deleted_count == 0 or deleted_count < degrees[number]:
             continue
         has_abandoned_item, item_parts = True, get_item_parts(parts, key)
-        has_live_user = removed.live_counts[key] != 0 or is_item_part(item_parts[parts.shard], key)
+        has_live_user = removed.live_counts[key] != 0 or removed.carries[_find_carry(removed, key)] >> 32 != 0
         if has_live_user != (own_flag != 0):
             _set_live_user(removed, key, has_live_user)
         for shard in range(parts.shard_count):  # The parts usually know before the other shards' words arrive.

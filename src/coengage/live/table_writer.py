@@ -41,6 +41,7 @@ class TableWriter:
         self.removed_items = create_removed_items(self.counter_parts)
         self.deletion_offset = 0  # Of the last deletion of one of this shard's users.
         self.activity_count = 0
+        self.is_obsolete = False  # The log no longer has some deletions or events that these tables need.
         # Since the last frame: the keys of removed live events. Other servers may have a part that this one has lost.
         self.removed_keys: list[NDArray[np.uint32]] = []
 

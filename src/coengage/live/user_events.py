@@ -1,6 +1,7 @@
 """Each user's events since the log cut, as linked lists of blocks in a ring, from the newest to the oldest.
 
-A block is an EventBlock, `capacity` item keys, and as many LiveEvent records, in order of arrival.
+A block is an EventBlock and three arrays of `capacity` elements, in order of arrival: item keys, LiveEvent records,
+and the results of `compute_fingerprints`, by which the writer recognizes a retry.
 """
 
 from coengage.jit.arrays import as_uint32, define_cast, define_view, order_memory, prefetch_element
@@ -37,7 +38,6 @@ class EventBlock(Struct):
 
 
 class LiveEvent(Struct):
-    fingerprint: UInt32  # From `compute_fingerprints`, to recognize a retry.
     # The time of the user's newest engagement with the item.
     seconds: UInt32
     milliseconds: UInt16
@@ -49,10 +49,10 @@ class LiveEvent(Struct):
 
 
 _HEADER_SIZE = get_size(EventBlock)
-_KEY_SIZE = get_size(UInt32)
-_EVENT_SIZE = _KEY_SIZE + get_size(LiveEvent)
+_KEY_SIZE, _RECORD_SIZE = get_size(UInt32), get_size(LiveEvent)
+_EVENT_SIZE = 2 * _KEY_SIZE + _RECORD_SIZE
 _view_block, _as_events = define_view(EventBlock), define_cast(Array[LiveEvent])
-assert _HEADER_SIZE + _EVENT_SIZE * 0xFF < MAX_ALLOCATION_SIZE
+assert _HEADER_SIZE + _EVENT_SIZE * 0xFF + _KEY_SIZE * LANE_COUNT < MAX_ALLOCATION_SIZE
 
 
 @compile_inline
@@ -63,6 +63,12 @@ def get_event_time_ms(event: LiveEvent) -> int:
 @compile_inline
 def get_block(ring: Ring, position: int) -> EventBlock:
     return _view_block(get_ring_bytes(ring, position), 0)
+
+
+@compile_inline
+def _get_fingerprints(ring: Ring, position: int) -> Array[UInt32]:
+    data = get_ring_bytes(ring, position)
+    return as_uint32(data[_HEADER_SIZE + (_KEY_SIZE + _RECORD_SIZE) * _view_block(data, 0).capacity :])
 
 
 @compile_inline
@@ -86,9 +92,9 @@ def prefetch_block(data: Bytes, is_newest: bool) -> int:
     ):
         prefetch_element(data, offset)
     if is_newest:  # The newest events, and the memory of the next.
-        end = _HEADER_SIZE + _KEY_SIZE * block.capacity + (_EVENT_SIZE - _KEY_SIZE) * block.length
+        end = _HEADER_SIZE + _KEY_SIZE * block.capacity + _RECORD_SIZE * block.length
         prefetch_element(data, end - CACHE_LINE_SIZE // 2)
-        prefetch_element(data, end + _EVENT_SIZE)
+        prefetch_element(data, end + _RECORD_SIZE)
     return block.previous_position
 
 
@@ -120,6 +126,7 @@ def find_live_event(ring: Ring, position: int, key: int, fingerprint: int) -> tu
         if position == NO_POSITION:
             break
         keys, events, previous_position = read_block(ring, position)
+        fingerprints = _get_fingerprints(ring, position)
         for start in range(0, len(events), LANE_COUNT):
             lanes = load_vector(keys, start) == key
             if lanes == 0:
@@ -127,10 +134,8 @@ def find_live_event(ring: Ring, position: int, key: int, fingerprint: int) -> tu
             lanes &= (1 << min(len(events) - start, LANE_COUNT)) - 1
             if lanes != 0 and newest_position in (NO_POSITION, position):
                 newest_position, newest_row = position, start + find_last_lane(lanes)
-            while lanes != 0:  # A bot can match in every lane, so a match must not wait for another vector load.
-                row, lanes = start + find_first_lane(lanes), lanes & (lanes - 1)
-                if events[row].fingerprint == fingerprint:
-                    return position, row, True
+            if lanes & (load_vector(fingerprints, start) == fingerprint) != 0:
+                return newest_position, newest_row, True
         position = previous_position
     return newest_position, newest_row, False
 
@@ -152,7 +157,7 @@ def _add_block(ring: Ring, user: LiveUser) -> None:
 
 
 @compile_inline
-def append_event(ring: Ring, user: LiveUser, key: int, time_ms: int, level: int) -> LiveEvent:
+def append_event(ring: Ring, user: LiveUser, key: int, fingerprint: int, time_ms: int, level: int) -> LiveEvent:
     """Return the new event, whose other fields only the writer reads."""
     block = get_block(ring, user.block_position)
     if not accepts_writes(ring, user.block_position) or block.length == block.capacity:
@@ -161,6 +166,7 @@ def append_event(ring: Ring, user: LiveUser, key: int, time_ms: int, level: int)
     keys = as_uint32(get_ring_bytes(ring, user.block_position)[_HEADER_SIZE:])
     event = _as_events(keys[block.capacity :])[block.length]
     keys[block.length], event.level = key, level
+    _get_fingerprints(ring, user.block_position)[block.length] = fingerprint
     event.seconds, event.milliseconds = divmod(time_ms, 1000)
     block.max_time, block.max_level = max(block.max_time, (time_ms + 999) // 1000), max(block.max_level, level)
     order_memory()

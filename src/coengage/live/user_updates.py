@@ -129,11 +129,10 @@ def _append_event(
     else:
         activity.flags |= FIRST_OF_PAIR
     gain = 0.0 if may_be_stored else math.log1p(event.weight / (1 + _WEIGHTS[level]))
-    record = append_event(
-        ring, state, event.key, max(time_ms, event.time_ms), quantize_strength(STRENGTHS[level] + gain)
-    )
+    level = quantize_strength(STRENGTHS[level] + gain)
+    record = append_event(ring, state, event.key, event.fingerprint, max(time_ms, event.time_ms), level)
     influence = _get_level_factor(state, profile, writer.established_degree) ** 2
-    record.fingerprint, record.count_time, record.number = event.fingerprint, activity.event_time, activity.number
+    record.count_time, record.number = activity.event_time, activity.number
     record.count_level = activity.count_level = 0 if may_be_stored else quantize_strength(gain * influence)
     if is_retained(ring, earlier_position):
         order_memory()

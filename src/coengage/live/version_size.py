@@ -34,7 +34,7 @@ def estimate_table_bytes(user_count: int, item_count: int, shard_count: int) -> 
         + round((_WORD_BYTES + own_share * get_size(CellOwner)) * QUEUE_LENGTH * get_item_queue_count(item_count))
         + get_size(ItemCounter) * min(item_count, get_counter_count(item_count))
         + part_row_bytes * min(item_count, get_part_row_count(item_count, shard_count))
-        + (_WORD_BYTES + _OWNER_BYTES) * get_removed_word_count(item_count, shard_count)
+        + (2 * _WORD_BYTES + _OWNER_BYTES) * get_removed_word_count(item_count, shard_count)
         + item_count  # The counts of live events.
         + 3 * item_count // 8  # The bitmaps of hidden, orphaned and blocked items.
         + get_size(LiveUser) * user_count // shard_count

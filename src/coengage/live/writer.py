@@ -94,7 +94,8 @@ class LiveWriter:
                 self.fill_monitor.record_dropped_event(int(offsets[dropped_row]))
 
         def write_users() -> None:
-            self.fill_monitor.record_events(int(offsets[-1]), ends := read_ring_ends(self._live.users))
+            ends = read_ring_ends(self._live.users)
+            self.fill_monitor.record_events(int(offsets[-1]), int(columns.acknowledged_at.values[-1]), ends)
             self._ring_pages.allocate_pages(ends)
             reserve_activities(self._users, len(offsets))
             self._apply_user_events(columns, 0, len(offsets), thread_count)

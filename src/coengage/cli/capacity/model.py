@@ -18,8 +18,9 @@ from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
 from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive_user_budget, get_partition_count
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
 from coengage.config import Config
+from coengage.core.buffer_sizes import choose_buffer_sizes
 from coengage.core.cluster_counts import get_level_sizes
-from coengage.core.memory_division import BUILD_FILL, TOLERANCE, MemoryDivision, divide_memory
+from coengage.core.memory_division import BUILD_FILL, BUILD_MARGIN, TOLERANCE, MemoryDivision, divide_memory
 from coengage.core.slots import SLOT_COUNT
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import WORD_SIZE
@@ -115,7 +116,8 @@ class Scenario:
 
     @cached_property
     def memory(self) -> MemoryDivision:
-        return divide_memory(int(self.machine.memory_bytes), int(_PROCESS_BYTES * (2 + self.layout.process_count)))
+        limit, process_bytes = int(self.machine.memory_bytes), int(_PROCESS_BYTES * (2 + self.layout.process_count))
+        return divide_memory(limit, process_bytes + choose_buffer_sizes(limit).declared_bytes)
 
     @property
     def resident_version_count(self) -> int:
@@ -328,9 +330,10 @@ class Scenario:
 
     @property
     def has_live_memory(self) -> bool:
-        """Whether the ring neither wraps, nor requests a build before one is due. It requests none during a build."""
+        """Whether the ring requests no build before one is due."""
         due_bytes = self.estimate_ring_bytes(self.workload.refresh_seconds)
-        return max(due_bytes / BUILD_FILL, self.live_event_bytes) < self.live_event_limit
+        needed_bytes = due_bytes + BUILD_MARGIN * (self.live_event_bytes - due_bytes)
+        return max(due_bytes / BUILD_FILL, needed_bytes) < self.live_event_limit
 
     @property
     def live_event_limit(self) -> float:

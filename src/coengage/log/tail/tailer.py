@@ -5,6 +5,7 @@ import weakref
 from typing import Self
 
 from coengage.config import Config
+from coengage.core.buffer_sizes import choose_buffer_sizes
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.resources import read_core_count, read_memory_limit
 from coengage.core.slots import SLOT_COUNT
@@ -21,7 +22,6 @@ from coengage.log.tail.tombstone_cache import TombstoneCache
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
-_READ_MEMORY_SHARE = 1 / 512  # Fetching, decoding and applying groups of segments takes several times their size.
 _MIN_READ_AHEAD_BYTES = 4 << 20  # Per group.
 _MAX_READ_AHEAD = 8
 _HEDGE_INTERVALS = 1.75  # A relay's poll starts within 1.4 intervals.
@@ -55,7 +55,7 @@ class LogTailer:
     def subscribe(self, slots: range, log_offset: int, attribute_offset: int = 0) -> Subscription:
         """Subscribe to the events above `log_offset` or within the pool window, and to the later attribute records."""
         storage_nodes = self._config.cluster.storage_nodes
-        read_bytes = _READ_MEMORY_SHARE * self._config.serving.compute_memory_limit(read_memory_limit())
+        read_bytes = choose_buffer_sizes(self._config.serving.compute_memory_limit(read_memory_limit())).log_read_bytes
         read_ahead = max(min(read_core_count() // 2, int(read_bytes // _MIN_READ_AHEAD_BYTES), _MAX_READ_AHEAD), 1)
         group_bytes = read_bytes / read_ahead
         event_reader = TailEventReader(self._etcd, self._files, storage_nodes, slots, self._prefetched, group_bytes)

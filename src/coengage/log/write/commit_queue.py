@@ -11,7 +11,7 @@ import pyarrow as pa
 import structlog
 
 from coengage.core.clock import read_clock
-from coengage.core.errors import UnavailableError
+from coengage.core.errors import CoengageError, UnavailableError
 from coengage.events.schema import concatenate_events
 from coengage.log.write.origin import WriteOrigin
 
@@ -43,8 +43,10 @@ class Batch:
             return
         if isinstance(outcome, int):
             self.offset.set_result(outcome)
-        else:
-            self.offset.set_exception(outcome)
+            return
+        if isinstance(outcome, CoengageError):  # Its frames would keep the group in a reference cycle, with all copies.
+            outcome.__traceback__ = outcome.__cause__ = outcome.__context__ = None
+        self.offset.set_exception(outcome)
 
 
 def concatenate_batches(batches: Sequence[Batch]) -> pa.Table:

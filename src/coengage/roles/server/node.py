@@ -11,6 +11,7 @@ import pyarrow as pa
 import structlog
 
 from coengage.config import Config
+from coengage.core.buffer_sizes import choose_buffer_sizes
 from coengage.core.clock import SteadyClock
 from coengage.core.heap import trim_heap_periodically
 from coengage.core.memory_division import MemoryDivision, divide_memory
@@ -64,7 +65,7 @@ def declare_memory(config: Config, request_process_count: int) -> MemoryDivision
     """Measure this process, whose imports are those of the ingest process and of a request process too."""
     process_bytes = (2 + request_process_count) * (read_private_memory() + _LATER_PROCESS_BYTES)
     limit = config.serving.compute_memory_limit(read_memory_limit())
-    memory = divide_memory(limit, process_bytes, config.serving.live_memory)
+    memory = divide_memory(limit, process_bytes + choose_buffer_sizes(limit).declared_bytes, config.serving.live_memory)
     _logger.info(
         "memory divided",
         **{f"{name.removesuffix('_bytes')}_mib": size >> 20 for name, size in memory._asdict().items()},

@@ -15,7 +15,7 @@ Decoded = TypeVar("Decoded")
 
 _MAX_INLINE_BODY_BYTES = 1 << 18  # Up to this size, the switch to a thread would cost more than it saves.
 _THREAD_COUNT = 2
-_COMPRESSION_RATIO = 8
+COMPRESSION_RATIO = 8
 
 
 class CostQueue:
@@ -62,5 +62,5 @@ async def decode_request(request: HttpRequest, body_limit: int, decode: Callable
     if size <= _MAX_INLINE_BODY_BYTES and not is_compressed:
         async with _INLINE_QUEUE.admit_work(size):
             return decode_body()
-    async with _THREAD_QUEUE.admit_work(size * _COMPRESSION_RATIO if is_compressed else size):
+    async with _THREAD_QUEUE.admit_work(size * COMPRESSION_RATIO if is_compressed else size):
         return await asyncio.get_running_loop().run_in_executor(_DECODER_POOL, decode_body)

@@ -43,7 +43,6 @@ class LiveFeed:
         # They are fair, which keeps the order.
         self._prepare_lock, self._user_lock, self._write_lock = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
         self._is_active = asyncio.Event()
-        self._is_obsolete = False
         self.exchange = TableExchange(loaded, resources, self._writer.tables, self._write)
 
     def pause(self) -> None:
@@ -57,12 +56,12 @@ class LiveFeed:
         self.exchange.resume(version)
 
     def has_inexact_removal(self) -> bool:
-        return self._is_obsolete or self._loaded.local_shard.live.status.has_inexact_removal
+        return self._writer.tables.is_obsolete or self._loaded.local_shard.live.status.has_inexact_removal
 
     def list_degradations(self) -> Iterator[str]:
         """Yield each cause for which some responses now have `pool_degraded`."""
         loaded, live = self._loaded, self._loaded.local_shard.live
-        if self._is_obsolete:
+        if self._writer.tables.is_obsolete:
             yield "the log no longer has some deletions or events after this version's cut"
         elif loaded.is_lagging():
             yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
@@ -111,11 +110,11 @@ class LiveFeed:
 
     async def _finish_read(self, chunk: LogChunk, read_at: float, earlier_tasks: list[asyncio.Task[None]]) -> None:
         await asyncio.gather(*earlier_tasks)
-        self._is_obsolete = chunk.is_obsolete
+        self._writer.tables.is_obsolete = chunk.is_obsolete
         self._writer.set_clock(self._clock.get_time_ms())
         await self.exchange.finish_read(chunk.offset, read_at)
         # An obsolete version counts as lagging, so that its reads go to other servers or get the flag.
-        self._loaded.set_applied_time(max(read_at - 2 * self._loaded.max_lag, 1e-9) if self._is_obsolete else read_at)
+        self._loaded.set_applied_time(max(read_at - 2 * self._loaded.max_lag, 1e-9) if chunk.is_obsolete else read_at)
         self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - read_at))
 
     async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:

@@ -19,6 +19,8 @@ from coengage.core.errors import UnavailableError
 from coengage.core.rows import Buffer
 from coengage.core.tasks import start_task
 from coengage.core.write_ids import CALL_TIME_HEADER, WRITE_ID_HEADER
+from coengage.events.schema import MAX_BODY_BYTES
+from coengage.roles.server.app.body_decoders import COMPRESSION_RATIO
 from coengage.roles.server.http.connection_group import MemoryBudget
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.responses import decode_status, encode_error_response
@@ -62,6 +64,11 @@ class Write(msgspec.Struct, array_like=True, gc=False):
     concurrent_until: float
     body_size: int
     body: memoryview = memoryview(b"")  # It follows the encoded writes.
+
+    def estimate_size(self) -> int:
+        """Return the bytes of the decompressed body, and of the objects that track it."""
+        is_compressed = any(name == b"content-encoding" for name, _ in self.head.headers)
+        return _WRITE_OVERHEAD_BYTES + min(self.body_size * (COMPRESSION_RATIO if is_compressed else 1), MAX_BODY_BYTES)
 
     def create_request(self) -> HttpRequest:
         path, query, headers, body = (

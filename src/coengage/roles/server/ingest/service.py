@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from coengage.core.clock import read_clock
-from coengage.core.errors import InvalidInputError, UnavailableError
+from coengage.core.errors import CoengageError, InvalidInputError, OverloadError, UnavailableError
 from coengage.core.results import Acknowledgement
 from coengage.core.tasks import start_task
 from coengage.log.write.origin import WriteOrigin
@@ -29,6 +29,7 @@ from coengage.roles.server.runtime.metrics import Counter, SharedMetrics
 _EVENTS_PATH = "/v1/events"
 _MAX_COMBINED_BODY_BYTES = 1 << 18
 _DECODING_INTERVAL = 0.008
+_SMALL_BODY_HEADROOM = 1.25  # Above the limit on all bodies, so that imports leave room for live events.
 
 
 class _BodyOptions(NamedTuple):
@@ -63,12 +64,20 @@ class IngestService:
         context: IngestContext,
         metrics: SharedMetrics,
         find_cause: Callable[[], Awaitable[str | None]],
+        max_body_bytes: int,
     ) -> None:
+        """`max_body_bytes` limits the writes that have no response yet. A single write may exceed it."""
+        self._max_body_bytes, self._body_bytes = max_body_bytes, 0
         self._routes, self._context, self._metrics, self._find_cause = routes, context, metrics, find_cause
         self._small_writes: list[tuple[IngestConnection, Write, _BodyOptions, WriteOrigin]] = []
         self._throttle = Throttle(_DECODING_INTERVAL, lambda: start_task(self._submit_small_writes()))
 
     def handle_write(self, connection: IngestConnection, write: Write) -> None:
+        previous_bytes, self._body_bytes = self._body_bytes, self._body_bytes + write.estimate_size()
+        headroom = _SMALL_BODY_HEADROOM if write.body_size <= _MAX_COMBINED_BODY_BYTES else 1
+        if previous_bytes and self._body_bytes > headroom * self._max_body_bytes:
+            refusal = OverloadError(f"ingest is overloaded: writes of {previous_bytes} bytes are in progress")
+            return self._send_refusal(connection, write, refusal)
         if (options := _parse_head(write.head)) is None or write.body_size > _MAX_COMBINED_BODY_BYTES:
             return start_task(self._run_handler(connection, write))
         origin = WriteOrigin(write.received_at, "", write.concurrent_until - write.received_at, 0, _EVENTS_PATH)
@@ -126,9 +135,16 @@ class IngestService:
         self._metrics.increment(Counter.SAVED_EVENTS if has_events else Counter.SAVED_ITEMS, accepted)
         if has_events:
             self._metrics.record_ingest_duration(now - write.received_at)
-        connection.send_response(write, _encode_acknowledgement(accepted, offset, int(now)))
+        self._send_response(connection, write, _encode_acknowledgement(accepted, offset, int(now)))
 
     async def _refuse_write(self, connection: IngestConnection, write: Write, error: Exception) -> None:
         refusal = await explain_refusal(convert_error(error), write.head.path, self._find_cause)
+        self._send_refusal(connection, write, refusal)
+
+    def _send_refusal(self, connection: IngestConnection, write: Write, refusal: CoengageError) -> None:
         self._metrics.increment(Counter.INGEST_FAILURES, refusal.status >= 500 and write.head.path == _EVENTS_PATH)
-        connection.send_response(write, encode_error_response(refusal))
+        self._send_response(connection, write, encode_error_response(refusal))
+
+    def _send_response(self, connection: IngestConnection, write: Write, response: bytes) -> None:
+        self._body_bytes -= write.estimate_size()
+        connection.send_response(write, response)

@@ -7,9 +7,11 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 from coengage.config import Config
+from coengage.core.buffer_sizes import choose_buffer_sizes
 from coengage.core.heap import configure_allocators, trim_heap_periodically
 from coengage.core.identity import ClusterIdentity, process_membership
 from coengage.core.logging import configure_logging
+from coengage.core.resources import read_memory_limit
 from coengage.core.tasks import start_task
 from coengage.etcd.client import EtcdClient
 from coengage.log.write.committer import load_segment_kernels
@@ -46,7 +48,8 @@ class IngestProcess:
         files = await self._stack.enter_async_context(FileClient(config))
         context = IngestContext(config, await self._stack.enter_async_context(LogWriter(config, etcd, files)))
         find_cause = StorageOutageCheck(config.cluster, files).find_cause
-        service = IngestService(RouteTable(ROUTES), context, metrics, find_cause)
+        buffer_sizes = choose_buffer_sizes(config.serving.compute_memory_limit(read_memory_limit()))
+        service = IngestService(RouteTable(ROUTES), context, metrics, find_cause, buffer_sizes.body_bytes)
         accept_connections(socket.socket(fileno=connector_descriptor), service.handle_write)
         start_task(trim_heap_periodically())
 

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 from typing import NoReturn
 
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, EtcdClient, Put
+from coengage.live.fill_monitor import FillMonitor
 from coengage.publication.commands import read_status
-from coengage.publication.store import SERVER_BUILD_REQUEST_KEY, encode_record
+from coengage.publication.records import BuildStatus
+from coengage.publication.store import BUILD_STATUS_KEY, SERVER_BUILD_REQUEST_KEY, decode_record, encode_record
 from coengage.roles.server.feed.live_feed import LiveFeed
 from coengage.roles.server.versions.version_loader import VersionLoader
 
@@ -42,10 +45,18 @@ async def request_successor(
             )
 
 
+async def _may_wrap_during_build(etcd: EtcdClient, monitor: FillMonitor) -> bool:
+    """Read the last build's duration only if some duration would need a build."""
+    stored = await etcd.get(BUILD_STATUS_KEY) if monitor.may_wrap_during_build(math.inf) else None
+    build_seconds = decode_record(stored.value, BuildStatus).last_build_seconds if stored else None
+    return build_seconds is not None and monitor.may_wrap_during_build(build_seconds)
+
+
 async def check_live_state(etcd: EtcdClient, version: int, feed: LiveFeed) -> None:
-    if feed.fill_monitor.needs_build() or feed.has_inexact_removal():
+    monitor = feed.fill_monitor
+    if monitor.needs_build() or feed.has_inexact_removal() or await _may_wrap_during_build(etcd, monitor):
         # The events that a rollback took out of the graph must not end it. Later ones would need a build anyway.
-        await request_successor(etcd, version, feed.fill_monitor.may_lose_events)
+        await request_successor(etcd, version, monitor.may_lose_events)
 
 
 async def monitor_live_state(etcd: EtcdClient, host: VersionLoader, get_served_version: Callable[[], int]) -> NoReturn:
