@@ -10,7 +10,7 @@ import pytest
 
 from coengage import Client, CoengageError, InvalidInputError, UnavailableError
 from coengage.roles.server.app import retraction_routes
-from tests.support.cluster import LocalCluster, run_cli
+from tests.support.cluster import LocalCluster, run_cli, send_unhedged_events
 from tests.support.sample_events import generate_group_events
 from tests.support.waiting import wait_until
 
@@ -49,7 +49,7 @@ def is_served(client, item_id):
 def test_responses_equal_those_of_a_log_without_the_events(cluster, client):
     expected_responses = read_responses(client)
     start_time = datetime.datetime.now(datetime.UTC).isoformat()
-    event_offset = client.send_events(create_events("wrong")).offset
+    event_offset = send_unhedged_events(client, create_events("wrong"))
     client.build()
     preview = cluster.run_command("retract", "--start-time", start_time, "--dry-run")
     assert preview == {"event_count": 19, "is_estimate": False, "example_item_ids": ["wrong"] * 5, "offset": None}
@@ -68,7 +68,7 @@ def test_responses_equal_those_of_a_log_without_the_events(cluster, client):
 
 def test_retraction_and_undo_change_the_live_state_without_a_build(cluster, client):
     expected_responses, log_offset = read_responses(client), client.get_status()["log_offset"]
-    offset = client.send_events(create_events("live")).offset
+    offset = send_unhedged_events(client, create_events("live"))
     wait_until(lambda: is_served(client, "live"), "the live events")
     cluster.signal_node("worker-0", signal.SIGSTOP)
     try:

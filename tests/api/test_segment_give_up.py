@@ -6,7 +6,7 @@ import signal
 from coengage import Client
 from coengage.core.errors import UnavailableError
 from tests.api.test_erasure_report import cluster  # noqa: F401
-from tests.support.cluster import run_cli
+from tests.support.cluster import run_cli, send_unhedged_events
 from tests.support.waiting import wait_until
 
 
@@ -25,7 +25,7 @@ def test_builds_backups_exports_and_a_restarted_server_work_again(cluster, tmp_p
     with Client(cluster.url) as client:
         cluster.signal_node("controller-0", signal.SIGSTOP)  # No merge may replace the segment.
         old_names = {path.name for path in cluster.data_directory.glob("storage-*/files/log/*")}
-        client.send_events([{"user_id": "lost", "item_id": "item-0"}])
+        send_unhedged_events(client, [{"user_id": "lost", "item_id": "item-0"}])
         paths = wait_until(find_copies, "all copies")
         client.send_events([{"user_id": "later", "item_id": "item-0"}])
         for path in paths:

@@ -5,7 +5,7 @@ import shutil
 
 from coengage import Client
 from coengage.log.archive.location import Location
-from tests.support.cluster import LocalCluster, run_cli
+from tests.support.cluster import LocalCluster, run_cli, send_unhedged_events
 from tests.support.waiting import wait_until
 
 OLD_EVENTS = [{"user_id": str(-user), "item_id": f"item-{item}"} for user in range(5) for item in range(5)]
@@ -37,8 +37,8 @@ def test_events_move_and_return_in_exports_and_rereads(tmp_path, s3_server, arch
         assert json.loads(client.send_request("GET", "/v1/example-user"))["user_id"]
 
         s3_server.kill_process()
-        offset = client.send_events([NEW_EVENT]).offset
-        client.send_events([NEW_EVENT])  # A retry.
+        offset = send_unhedged_events(client, [NEW_EVENT])
+        send_unhedged_events(client, [NEW_EVENT])  # A retry.
         assert client.build()["event_count"] == len(OLD_EVENTS) + 1
         assert NEW_EVENT["item_id"] in client.recommend("-2").items
         wait_until(lambda: "the archive is failing" in str(client.get_status()["problems"]), "the problem")

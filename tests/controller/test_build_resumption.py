@@ -13,7 +13,7 @@ from coengage.etcd.client import EtcdClient
 from coengage.publication.commands import read_status
 from coengage.publication.store import BUILD_STATUS_KEY, encode_record
 from tests.controller.test_quality_gate import generate_events, send_wrong_events
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import LocalCluster, send_unhedged_events
 from tests.support.waiting import wait_until
 
 SLOW_BUILD_SECONDS = 3 * 3600
@@ -117,7 +117,7 @@ def test_retry_resumes_a_failed_build(cluster, client, fault_directory):
 
 @pytest.mark.parametrize("is_retracted", [False, True])
 def test_short_or_retracted_build_is_replaced(cluster, client, fault_directory, is_retracted):
-    offset = client.send_events([{"user_id": 1, "item_id": f"item-{is_retracted}"}]).offset
+    offset = send_unhedged_events(client, [{"user_id": 1, "item_id": f"item-{is_retracted}"}])
     status, build_id = client.get_status(), start_blocked_build(client, fault_directory)
     for node in cluster.get_nodes("controller"):
         cluster.signal_node(node["name"], signal.SIGSTOP)

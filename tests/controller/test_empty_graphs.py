@@ -17,7 +17,7 @@ from coengage.roles.controller.published_window import infer_after_offset
 from tests.controller.test_aggregates import Builder, append_day
 from tests.controller.test_event_copies import create_config
 from tests.controller.test_removal_builds import SMALL_CLUSTER, create_events, restart_controller
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import LocalCluster, send_unhedged_events
 from tests.support.memory_log import MemoryCut, MemoryLog
 from tests.support.publication_simulation import create_graph
 from tests.support.waiting import wait_until
@@ -53,7 +53,7 @@ def test_retraction_of_most_rows_publishes_no_empty_graph_while_the_others_are_u
 
 def test_retraction_of_all_events_in_the_window_keeps_the_served_events(cluster):
     with Client(cluster.url) as client:
-        client.retract_events(first_offset=client.send_events(create_events("wrong")).offset)
+        client.retract_events(first_offset=send_unhedged_events(client, create_events("wrong")))
         with contextlib.suppress(CoengageError):  # A build of an empty window may fail.
             client.build()
         assert client.get_similar_items("tent").items == ["item-of-ana"]

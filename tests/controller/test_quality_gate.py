@@ -24,7 +24,7 @@ from coengage.publication.records import BuildStatus, GraphFigures
 from coengage.publication.store import BUILD_STATUS_KEY, encode_record
 from coengage.roles.controller.quality_gate import QualityGate, get_max_published_age, list_deviations
 from tests.support.browser import open_page, requires_chromium
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import LocalCluster, send_unhedged_events
 from tests.support.delaying_proxy import DelayingProxy
 from tests.support.publication_simulation import create_graph
 from tests.support.waiting import wait_until
@@ -131,7 +131,7 @@ def send_wrong_events(client, backfill=False):
     events = [
         {"user_id": index % 2000, "item_id": f"{status['version']}:{index}"} for index in range(status["item_count"])
     ]
-    return client.send_events(events, backfill=backfill).offset
+    return send_unhedged_events(client, events, backfill=backfill)
 
 
 def wait_for_hold(client, offset):

@@ -9,7 +9,7 @@ from coengage import Client
 from coengage.cli.node_files import override_config, write_config
 from coengage.config import load_config
 from coengage.core.errors import CoengageError
-from tests.support.cluster import LocalCluster
+from tests.support.cluster import LocalCluster, send_unhedged_events
 from tests.support.waiting import wait_until
 
 SMALL_CLUSTER = {"shards": 1, "replicas": 1, "storage_nodes": 1, "workers": 1}
@@ -41,7 +41,7 @@ def test_running_build_does_not_publish_retracted_events(tmp_path):
     with LocalCluster(tmp_path, {}, **SMALL_CLUSTER) as cluster, Client(cluster.url) as client:
         client.send_events(create_events("ana"), backfill=True)
         client.build()
-        offset, build_id = client.send_events(create_events("wrong")).offset, get_status()["build_id"]
+        offset, build_id = send_unhedged_events(client, create_events("wrong")), get_status()["build_id"]
         cluster.signal_node("worker-0", signal.SIGSTOP)
         client.send_request("POST", "/v1/builds")
         wait_until(lambda: (build := get_status())["build_id"] != build_id and build["stages"], "a build after its cut")

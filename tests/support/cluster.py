@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from unittest.mock import patch
 
 import tomli_w
 
@@ -16,6 +17,12 @@ COMMAND = [sys.executable, "-m", "coengage"]
 
 def run_cli(*arguments):
     return subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True, timeout=600)
+
+
+def send_unhedged_events(client, events, **options):
+    """Return the offset of the only saved copy. On a slow machine, a hedged live write saves several."""
+    with patch("coengage.client.async_client.WRITE_HEDGE_SECONDS", 3600):
+        return client.send_events(events, **options).offset
 
 
 class LocalCluster:
