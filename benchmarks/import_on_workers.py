@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import psutil
 import pyarrow.parquet as pq
 
 from benchmarks.support.cluster_setup import measure_cpu_seconds
+from benchmarks.support.delaying_proxy import run_delaying_proxy
 from benchmarks.support.uuid_population import convert_ids
 from coengage import Client
 from coengage.core.resources import read_core_count
@@ -22,7 +24,7 @@ from coengage.events.readers.paths import resolve_location
 from coengage.log.format.segment import Segment
 from coengage.log.metadata.catalog import read_catalog
 from tests.support.cluster import LocalCluster
-from tests.support.s3 import run_s3_server
+from tests.support.s3 import S3Server, run_s3_server
 from tests.support.waiting import wait_until
 
 
@@ -63,6 +65,7 @@ def measure_import(cluster: LocalCluster, location: str, flags: list[str]) -> No
 @click.option("--nodes", "node_count", default=20_000_000, help="There are 16 events per node.")
 @click.option("--uuids", "has_uuids", is_flag=True)
 @click.option("--s3", "uses_s3", is_flag=True, help="Put the files and the archive on MinIO.")
+@click.option("--s3-delay", default=0.0, help="With --s3, the seconds by which a proxy delays each request.")
 @click.option("--workers", "worker_count", default=4)
 @click.option("--threads", "thread_count", default=4)
 @click.option("--ordinary", "has_baseline", is_flag=True, help="Alternate with an ordinary import.")
@@ -71,20 +74,27 @@ def main(
     node_count: int,
     has_uuids: bool,
     uses_s3: bool,
+    s3_delay: float,
     worker_count: int,
     thread_count: int,
     has_baseline: bool,
     repeat_count: int,
 ) -> None:
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
-        get_location = stack.enter_context(run_s3_server(Path(name))).get_url if uses_s3 else f"{name}/{{}}".format
+        request_counts, get_location = Counter[str](), f"{name}/{{}}".format
+        if uses_s3:
+            server_port = int(stack.enter_context(run_s3_server(Path(name))).address.rpartition(":")[2])
+            proxy_port = stack.enter_context(run_delaying_proxy(server_port, s3_delay, request_counts))
+            get_location = S3Server(Path(name), f"127.0.0.1:{proxy_port}").get_url
         write_log(get_location("events"), node_count, has_uuids)
         for index, flags in enumerate(([["--on-workers"]] + [[]] * has_baseline) * repeat_count):
             archive = get_location(f"archive-{index}")
             config = {"node": {"threads": thread_count}, "log": {"archive": archive}}
             options = {"shards": 1, "replicas": 1, "workers": worker_count}
             with tempfile.TemporaryDirectory() as data, LocalCluster(Path(data), config, **options) as cluster:
+                request_counts.clear()
                 measure_import(cluster, get_location("events"), flags)
+                print(f"  Requests to S3: {dict(request_counts)}")
             filesystem, path = resolve_location(archive)
             filesystem.delete_dir(path)
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import pickle
 import threading
 
 import pyarrow as pa
@@ -13,7 +14,7 @@ from coengage.core.errors import InvalidInputError
 from coengage.core.write_ids import generate_write_id
 from coengage.events.checksum import CHECKSUM_MODULUS, hash_events
 from coengage.events.read_options import ReadOptions
-from coengage.events.tables import read_event_table
+from coengage.events.tables import ReadReport, read_event_table, read_source
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.import_marks import read_import_marks
 from coengage.log.backup.creation import back_up_log
@@ -22,15 +23,18 @@ from coengage.log.imports import importer as importer_module
 from coengage.log.imports import service, worker_pool
 from coengage.log.imports.access import check_paths
 from coengage.log.imports.importer import plan_bundles
+from coengage.log.imports.inputs import list_stored_inputs, open_import_file
 from coengage.log.imports.jobs import cancel_job
 from coengage.log.imports.messages import ListedFile
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.metadata.recovery import give_up_segments
 from coengage.log.read import reader
+from coengage.log.read.cut import open_cut
 from coengage.log.read.retractions import EventRange
 from coengage.log.read.user_events import read_user_events
 from coengage.log.write.origin import WriteOrigin
 from coengage.log.write.user_scan import UserScan
+from coengage.roles.controller import aggregate_update
 from tests.support.archived_log import intercept_steps
 from tests.support.cluster_storage import StorageCluster
 from tests.support.damaged_log import run_fast_maintenance, wait_for_damaged_names
@@ -71,6 +75,28 @@ async def test_bundle_has_the_offset_of_its_commit_and_the_totals_of_its_files(l
     checksum = sum(int(hash_events(events).sum()) for events in tables) % CHECKSUM_MODULUS
     assert bundle.committed_rows == (3 * SEGMENT_ROW_COUNT, checksum)
     assert await log.read_all_rows() == log.get_expected_rows()
+
+
+async def test_readers_of_a_build_share_a_bundle_and_read_each_row_once(log, importer, monkeypatch):
+    monkeypatch.setattr(aggregate_update, "_SHARE_FACTOR", 3000)
+    await log.append_events(10)
+    await importer.import_events(*(log.generate_events(SEGMENT_ROW_COUNT) for _ in range(7)))
+    await importer.import_events(log.generate_events(10))
+    async with open_cut(log.config, log.etcd, log.leader_condition, 0) as cut:
+        readers = aggregate_update._create_readers(cut)
+        tables = [await asyncio.to_thread(pa.concat_tables, read_rows(range(256))) for read_rows in readers]
+        expected = await asyncio.to_thread(pa.concat_tables, cut.read_rows(range(256)))
+    assert sorted(map(len, tables)) == [10, 10, *(count * SEGMENT_ROW_COUNT for count in (2, 2, 3))]
+    assert sorted(hash_events(pa.concat_tables(tables))) == sorted(hash_events(expected))
+
+
+def test_downloaded_file_is_read_without_further_requests(tmp_path):
+    (path := tmp_path / "events.csv").write_text("user_id,item_id\nana,tent\n")
+    [source] = list_stored_inputs([str(path)], ReadOptions())
+    source = open_import_file(ListedFile(b"", source.size, b"", pickle.dumps(source)), may_download=True)
+    path.unlink()
+    [events] = read_source(source, ReadOptions(), None, 0, ReadReport())
+    assert events["item_id"].to_pylist() == ["tent"]
 
 
 async def test_large_file_becomes_several_segments_with_its_values(log, importer):

@@ -18,7 +18,7 @@ _ACCESS_KEY, _SECRET_KEY, _REGION, _BUCKET = "test-access-key", "test-secret-key
 
 class S3Server:
     def __init__(self, directory, address):
-        self._directory, self._address = directory, address
+        self._directory, self.address = directory, address
         self._query = f"region={_REGION}&scheme=http&endpoint_override={address}"
         self.process = None
 
@@ -31,7 +31,7 @@ class S3Server:
 
     def start_process(self):
         def is_ready():
-            with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{self._address}/minio/health/cluster"):
+            with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{self.address}/minio/health/cluster"):
                 return True
 
         variables = {
@@ -42,7 +42,7 @@ class S3Server:
             "HOME": str(self._directory),
         }
         executable = shutil.which("minio") or install_program("minio", "minio-server")
-        command = [executable, "server", "--quiet", "--address", self._address, self._directory / "s3"]
+        command = [executable, "server", "--quiet", "--address", self.address, self._directory / "s3"]
         self.process = subprocess.Popen(command, env=os.environ | variables)
         wait_until(is_ready, "MinIO")
 

@@ -86,11 +86,18 @@ class InputFile(StoredInput):
     working_directory: str = ""  # The prefix of `path` that the caller didn't write.
     member: str | None = None  # The file to read, if this is a ZIP archive.
     _text_source: pa.NativeFile | None = None
+    _content: pa.Buffer | None = None
+
+    def download_content(self) -> None:
+        """Keep the whole file in memory. A reader sends an object store a dozen requests, even for a small file."""
+        with self.filesystem.open_input_file(self.path) as source:
+            self._content = source.read_buffer()
 
     @contextlib.contextmanager
     def open(self, *, is_seekable: bool = False) -> Iterator[Any]:
         """Open the decompressed content. The signature tells the compression, because exports are often misnamed."""
-        with self.filesystem.open_input_file(self.path) as source:
+        content = self._content
+        with self.filesystem.open_input_file(self.path) if content is None else pa.BufferReader(content) as source:
             signature = source.read(8)
             source.seek(0)
             codec = next((name for name, pattern in _CODEC_SIGNATURES.items() if re.match(pattern, signature)), None)

@@ -24,7 +24,7 @@ from coengage.log.format.segment import Segment
 from coengage.log.imports.jobs import ImportJob, ImportStatus, JobInput, read_next_job
 from coengage.log.imports.messages import CONVERSION_PATH, LISTING_PATH, ConversionRequest, ListedFile, TaskResult
 from coengage.log.imports.saved_files import encode_saved_files, read_saved_offsets
-from coengage.log.imports.worker_pool import TaskFailedError, WorkerPool
+from coengage.log.imports.worker_pool import TASKS_PER_THREAD, TaskFailedError, WorkerPool
 from coengage.log.metadata.catalog import BUNDLES_PREFIX, COMMIT_COUNTER_KEY, NEWEST_KEY
 from coengage.log.metadata.epoch import CommitRejectedError
 from coengage.log.metadata.restore_state import NO_RESTORE_CONDITION, check_no_restore
@@ -179,7 +179,8 @@ class _ImportRun:
         )
         bundles = plan_bundles(new_files, thread_count := self._workers.thread_count)
         # Enough to keep all threads busy. An earlier mark would let more deletions fall between it and the commit.
-        open_count = _TARGET_BUNDLE_COUNT + 2 * thread_count * len(bundles) // max(sum(map(len, bundles)), 1)
+        task_count = (TASKS_PER_THREAD + 1) * thread_count
+        open_count = _TARGET_BUNDLE_COUNT + task_count * len(bundles) // max(sum(map(len, bundles)), 1)
         await map_concurrently(self._import_bundle, bundles, open_count)
 
     async def _import_bundle(self, tasks: list[Task]) -> None:

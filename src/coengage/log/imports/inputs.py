@@ -10,9 +10,9 @@ import pyarrow as pa
 
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.events.read_options import ReadOptions
-from coengage.events.readers.input_file import StoredInput
+from coengage.events.readers.input_file import InputFile, StoredInput
 from coengage.events.schema import UNKNOWN_TIMESTAMP
-from coengage.events.tables import ReadReport, list_sources, read_source
+from coengage.events.tables import ReadReport, list_sources, prefix_errors, read_source
 from coengage.log.imports.access import compute_access_digest, hash_sample, is_on_s3
 from coengage.log.imports.jobs import JobInput, create_read_options
 from coengage.log.imports.messages import FILE_KEY_SIZE, ConversionRequest, ListedFile
@@ -47,11 +47,19 @@ def list_import_files(job_input: JobInput) -> list[ListedFile]:
     return list({file.key: file for file in files}.values())
 
 
-def read_import_files(request: ConversionRequest, sources: list[StoredInput], report: ReadReport) -> Iterator[pa.Table]:
-    """Yield the validated events. Append each opened file to `sources`, whose positions are the progress."""
-    options = create_read_options(request.options)
-    for file in request.files:
-        sources.append(source := pickle.loads(file.pickled_source))
-        if file.sample_hash and hash_sample(source) != file.sample_hash:
+def open_import_file(file: ListedFile, may_download: bool) -> StoredInput:
+    source: StoredInput = pickle.loads(file.pickled_source)
+    if file.sample_hash:
+        if hash_sample(source) != file.sample_hash:
             raise UnavailableError(f"{source.path} is not the file that the command has read: {_MOUNT_ADVICE}")
+    elif may_download and isinstance(source, InputFile):
+        with prefix_errors(source.path):
+            source.download_content()
+    return source
+
+
+def read_import_files(request: ConversionRequest, sources: list[StoredInput], report: ReadReport) -> Iterator[pa.Table]:
+    """Yield the validated events. The positions of `sources` are the progress."""
+    options = create_read_options(request.options)
+    for source in sources:
         yield from read_source(source, options, request.event_types, UNKNOWN_TIMESTAMP, report)

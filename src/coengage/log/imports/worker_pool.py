@@ -21,6 +21,7 @@ from coengage.transport.long_requests import send_long_request
 
 RETRY_DELAYS = (0.25, 0.5, 1, 2, 4, 8, 16, 32)  # Their sum outlasts a worker's lease, and a restart.
 TASK_TIMEOUT = 300.0  # A worker whose mount has stalled still sends heartbeats.
+TASKS_PER_THREAD = 2  # One is converted while the other downloads its files, or uploads its segment.
 _POLL_INTERVAL = 0.5
 
 logger = structlog.get_logger(__name__)
@@ -110,6 +111,7 @@ class WorkerPool:
         loads = {
             address: self._running_counts[address] / thread_count
             for address, thread_count in self._thread_counts.items()
-            if self._running_counts[address] < thread_count and self._retry_times.get(address, 0) <= read_clock()
+            if self._running_counts[address] < TASKS_PER_THREAD * thread_count
+            and self._retry_times.get(address, 0) <= read_clock()
         }
         return min(loads, key=loads.__getitem__, default=None)

@@ -32,6 +32,7 @@ from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
 
 _UNPIN_TIMEOUT = 1.0
+_ALL_SEGMENTS = slice(None)
 _GROUP_SHARE = 1 / 32  # Of `build.task_memory`, for a group of segments.
 
 
@@ -98,13 +99,13 @@ class LogCut:
         tombstones = Tombstones(self.hash_key, deletions)
         return lambda rows: tombstones.remove_deleted(remove_retracted(self.window.select_rows(rows), self.retractions))
 
-    def read_rows(self, slots: range) -> Iterator[pa.Table]:
-        """Yield all rows of `event_segments` in `slots`."""
+    def read_rows(self, slots: range, share: slice = _ALL_SEGMENTS) -> Iterator[pa.Table]:
+        """Yield the rows in `slots` of a `share` of `event_segments`, in which each bundle counts as its segments."""
 
         async def read_next_table() -> pa.Table | None:
             return await anext(tables, None)
 
-        tables = self._read_tables(slots)
+        tables = self._read_tables(slots, share)
         with contextlib.closing(asyncio.new_event_loop()) as loop:
             try:
                 while (table := loop.run_until_complete(read_next_table())) is not None:
@@ -112,12 +113,13 @@ class LogCut:
             finally:
                 loop.run_until_complete(tables.aclose())
 
-    async def _read_tables(self, slots: range) -> AsyncGenerator[pa.Table, None]:
+    async def _read_tables(self, slots: range, share: slice) -> AsyncGenerator[pa.Table, None]:
         async with FileClient(config := self.process_config or self.config) as files:
             reader_type = IntactBlockReader if self.skip_damaged else SegmentReader
             storage_nodes, group_bytes = self.config.cluster.storage_nodes, _GROUP_SHARE * self.config.build.task_memory
             reader = reader_type(files, storage_nodes, slots, archive=Archive(config), max_group_bytes=group_bytes)
-            async with contextlib.aclosing(reader.read_groups(self.event_segments, is_bulk=True)) as groups:
+            segments = (await reader.list_members(self.event_segments))[share]
+            async with contextlib.aclosing(reader.read_groups(segments, is_bulk=True)) as groups:
                 async for _, rows in groups:
                     yield rows
 

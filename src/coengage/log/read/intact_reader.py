@@ -13,11 +13,11 @@ from coengage.transport.files.client import CopyError
 class IntactBlockReader(SegmentReader):
     """Omits a block only if each of its holders answers that it has no intact copy. Other failures are raised."""
 
-    async def _expand_bundles(self, segments: Iterable[Segment]) -> list[Segment]:
+    async def list_members(self, segments: Iterable[Segment]) -> list[Segment]:
         members: list[Segment] = []
         for segment in segments:
             with contextlib.suppress(CopyError):
-                members += await super()._expand_bundles([segment])
+                members += await super().list_members([segment])
         return members
 
     async def _fetch_blocks(self, group: Sequence[Segment], is_bulk: bool) -> tuple[list[Block], list[memoryview]]:

@@ -130,7 +130,7 @@ class SegmentReader:
     async def _fetch_parts(
         self, segments: Iterable[Segment], is_bulk: bool
     ) -> AsyncGenerator[tuple[list[Segment], list[Block], list[memoryview]], None]:
-        groups = list(self._group_segments(await self._expand_bundles(segments)))
+        groups = list(self._group_segments(await self.list_members(segments)))
         next_fetch = None
         try:
             for index, group in enumerate(groups, 1):
@@ -171,8 +171,9 @@ class SegmentReader:
     async def read_deletions(self, segments: Iterable[Segment], hash_key: bytes) -> pa.Table:
         return await self.read_rows(segments, RecordType.DELETION, hash_key)
 
-    async def _expand_bundles(self, segments: Iterable[Segment]) -> Iterable[Segment]:
-        return await expand_bundles(self._archive, segments) if self._archive else segments
+    async def list_members(self, segments: Iterable[Segment]) -> list[Segment]:
+        """Return `segments`, with each bundle replaced by its own segments."""
+        return await expand_bundles(self._archive, segments) if self._archive else list(segments)
 
     async def _fetch_blocks(self, group: Sequence[Segment], is_bulk: bool) -> tuple[list[Block], list[memoryview]]:
         """Return the blocks and their contents."""

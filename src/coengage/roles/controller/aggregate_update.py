@@ -1,8 +1,11 @@
 """Brings the stored aggregates up to a log cut, and decides which segments that reads. See docs/history.md."""
 
+import math
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from dataclasses import replace
+from functools import partial
 
+import pyarrow as pa
 import structlog
 
 from coengage.build.aggregate_merger import AggregateMerger
@@ -26,6 +29,7 @@ from coengage.publication.progress import BuildError
 
 _ROW_BYTES = 24  # Of a segment's `decoded_size`, without the IDs: a packed record, and a value or a block's header.
 _READER_COUNT = 32  # Of runs of segments with their own `split` tasks, if the segments are small enough.
+_SHARE_FACTOR = 100_000  # A reader of the archive gets the geometric mean of this and the count of all rows.
 
 logger = structlog.get_logger(__name__)
 
@@ -81,6 +85,24 @@ def _split_rounds(segments: Sequence[Segment], max_row_count: int) -> Iterator[l
     yield list(segments[:end])
 
 
+def _create_readers(cut: LogCut) -> Iterator[Callable[[range], Iterator[pa.Table]]]:
+    """Divide the segments among readers. The more readers there are, the more slots one request of `split` covers.
+
+    A request to the archive costs as much as a hundred messages between workers, whose count grows with the readers'.
+    """
+    local_segments = [segment for segment in cut.event_segments if not segment.is_bundle]
+    max_row_count = max([cut.row_count // _READER_COUNT, *(segment.row_count for segment in local_segments)])
+    for run in filter(None, _split_rounds(local_segments, max_row_count)):
+        yield replace(cut, event_segments=run).read_rows
+    share_rows = max(math.isqrt(_SHARE_FACTOR * cut.row_count), 1)
+    for run in filter(
+        None, _split_rounds([segment for segment in cut.event_segments if segment.is_bundle], share_rows)
+    ):
+        share_count = max(run[0].row_count // share_rows, 1)  # Above 1 only for a run of one bundle.
+        for share in range(share_count):
+            yield partial(replace(cut, event_segments=run).read_rows, share=slice(share, None, share_count))
+
+
 def _check_segment(segment: Segment, row_count: int, row_checksum: int) -> None:
     committed = segment.committed_rows
     is_altered = committed is not None and committed.row_count == row_count and committed.checksum != row_checksum
@@ -131,10 +153,7 @@ def update_aggregates(
         part = replace(cut, event_segments=segments, attribute_segments=(), skip_damaged=skip_damaged)
         last_offsets = [segment.last_offset for segment in segments]
         id_bytes = max(sum(segment.decoded_size for segment in segments) - _ROW_BYTES * part.row_count, 0)
-        runs = _split_rounds(
-            segments, max([part.row_count // _READER_COUNT, *(segment.row_count for segment in segments)])
-        )
-        readers = [replace(part, event_segments=run).read_rows for run in runs]
+        readers = list(_create_readers(part))
         rows = LogRows(
             part.row_count, part.read_rows, part.create_filter, last_offsets, after_offset, id_bytes, readers
         )
