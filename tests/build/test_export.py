@@ -11,6 +11,7 @@ from coengage.build.export import GraphExport, add_omitted_files
 from coengage.build.local_build import build_locally
 from coengage.cli.export import TABLES
 from coengage.config import Config, parse_config
+from coengage.core.errors import InvalidInputError
 from coengage.core.manifest import Manifest
 from coengage.model.encoder import NeighborEncoder
 from tests.support.graph_reference import create_topic_events
@@ -100,3 +101,5 @@ def test_version_of_release_0_5_1_gives_the_tables_of_that_release(tmp_path):
     for table in TABLES:
         export.write_partition(table, 0, output_directory)
         assert pq.read_table(output_directory / table) == pq.read_table(tmp_path / table)
+    with pytest.raises(InvalidInputError, match="export_format_version=3"):
+        complete_manifest(manifest.model_copy(update={"export_format_version": 3}), tmp_path)

@@ -28,8 +28,9 @@ from coengage.build.tables import (
 )
 from coengage.config.build import BuildConfig
 from coengage.core.array_file import Arrays, map_arrays
+from coengage.core.errors import InvalidInputError
 from coengage.core.files import FileReference
-from coengage.core.manifest import Manifest
+from coengage.core.manifest import EXPORT_FORMAT_VERSION, Manifest
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.graph.budgets import get_list_budget
 from coengage.graph.lists import get_entry_rows, truncate_rows
@@ -106,8 +107,10 @@ def _embed_nodes(store: Store, inputs: tuple[_StoredGraph, Encoder, list[FileRef
 
 
 def add_omitted_files(executor: LocalExecutor, manifest: Manifest, tables: Collection[str]) -> Manifest:
-    """Compute the PageRank lists and embeddings that `tables` need. Releases up to 0.5.1 stored them."""
-    if _list_table_files(manifest, get_table_name(NodeType.ITEM, NodeType.USER, "neighbors")):
+    """Compute the PageRank lists and embeddings that `tables` need, unless the files' format stores them."""
+    if (version := manifest.export_format_version) > EXPORT_FORMAT_VERSION:
+        raise InvalidInputError(f"the graph has export_format_version={version}: export it with a newer release")
+    if version == 1:
         return manifest
     graph, neighbors = _StoredGraph(executor.store, manifest), {}
     task_count = len(graph.node_files)
@@ -133,6 +136,7 @@ class GraphExport:
 
     def __init__(self, manifest: Manifest, directory: Path, record_neighbor_count: int) -> None:
         self._record_neighbor_count = record_neighbor_count
+        self._code_table = "embeddings" if manifest.export_format_version == 1 else "codes"
         self._paths: dict[str, list[Path]] = defaultdict(list)  # By table and partition.
         for file in manifest.export_files:
             self._paths[PurePosixPath(file.name).parent.name].append(directory / file.name)
@@ -239,8 +243,7 @@ class GraphExport:
         yield self._read_nodes(node_type, indexes) | {"embedding": column}
 
     def _generate_codes(self, node_type: NodeType, indexes: Indexes) -> Iterator[Batch]:
-        kind = "codes" if "user-codes" in self._paths else "embeddings"  # The latter up to release 0.5.1.
-        codes = self._read_column(node_type, indexes, kind, "codes").reshape(len(indexes), -1)[:, 0].copy()
+        codes = self._read_column(node_type, indexes, self._code_table, "codes").reshape(len(indexes), -1)[:, 0].copy()
         _, branch_count, _ = Codebook(**self._map_file("second-level", 0)).centroids.shape
         first_level, second_level = np.divmod(codes, branch_count)
         columns = {"code": codes, "first_level": first_level, "second_level": second_level}

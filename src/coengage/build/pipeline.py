@@ -65,7 +65,7 @@ from coengage.core.aggregates import StoredAggregates
 from coengage.core.attribute_records import AttributeRecords
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.files import FileReference
-from coengage.core.manifest import Manifest, ModelFiles, VersionMemory
+from coengage.core.manifest import EXPORT_FORMAT_VERSION, Manifest, ModelFiles, VersionMemory
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.checksum import format_checksum
 from coengage.events.schema import EventSource
@@ -290,6 +290,7 @@ def build_graph(
     attributes = build_attribute_columns(executor, attribute_records, log_offset, plan, indexed.indexes, version_memory)
     header = Manifest(
         serving_format_version=FORMAT_VERSION,
+        export_format_version=EXPORT_FORMAT_VERSION,
         build_id=build_id,
         log_offset=log_offset,
         cut_time_ms=cut_time_ms,

@@ -9,6 +9,10 @@ from coengage.config.ranking import StoredRanking
 from coengage.config.scenarios import ScenarioConfig
 from coengage.core.files import FileReference
 
+# Version 1, up to release 0.5.1, stores the PageRank lists, and the embeddings with their codes. Version 2 stores the
+# codes alone, and only a custom encoder's embeddings. An export computes the rest from the edges and the encoder.
+EXPORT_FORMAT_VERSION = 2
+
 
 @dataclass(frozen=True)
 class RowTotals:
@@ -82,6 +86,7 @@ class Manifest(BaseModel, frozen=True):
 
     format_version: Literal[1] = 1
     serving_format_version: int | None = None  # Of the serving files. Unknown up to release 0.5.1.
+    export_format_version: int = 1  # Of `export_files`. See EXPORT_FORMAT_VERSION.
     build_id: str
     log_offset: int
     cut_time_ms: int
