@@ -128,14 +128,28 @@ def test_product_agrees_with_a_dictionary(left, right, addend, cap, excluded, bl
         assert list(dict(actual).values()) == pytest.approx([weight for _, weight in sums.most_common(cap)], rel=0.004)
 
 
-@pytest.mark.parametrize(
-    ("index", "min_weight", "error"), [(0, 1e-9, 0.047), (2**24, 1e-6, 0.062), (2**25, 2e-4, 0.074)]
-)
-def test_operand_weights_have_a_bounded_relative_error(index, min_weight, error):
-    weights = np.geomspace(min_weight, 1, 1000)
-    operand = create_operand(pack_operand(create_lists([[(index, weight)] for weight in weights])), NO_INDEX)
-    references = References(np.arange(1001), np.arange(1000), np.ones(1000, np.float32))
-    np.testing.assert_allclose(multiply_capped(references, operand, 1).weights, weights, rtol=error)
+@pytest.mark.parametrize("index_bits", [7, 24, 25, 27, 28, 31, 32])
+@pytest.mark.parametrize("is_timed", [False, True])
+def test_operand_keeps_indexes_and_time_steps_and_bounds_the_weights_error(index_bits, is_timed):
+    """The rows differ in their length, and in the base and the range of their weights."""
+    generator, proximity = np.random.default_rng(0), np.linspace(0.1, 1, 141, dtype=np.float32)
+    lengths = np.tile(np.arange(70), 5)
+    offsets, rows = compute_offsets(lengths), np.arange(len(lengths))
+    indexes = 2**index_bits - 2 - (np.arange(offsets[-1]) - offsets[:-1].repeat(lengths))
+    octaves = np.sort(generator.choice([0, 0.2, 1, 3, 7, 15, 20, 31], (2, len(rows))), axis=0).repeat(lengths, axis=1)
+    weights, steps = 0.5 ** generator.uniform(*octaves), generator.integers(2, size=offsets[-1], dtype=np.uint8)
+    lists = NeighborLists(offsets, np.uint32(indexes), np.float32(weights))
+    operand = create_operand(pack_operand(lists, steps if is_timed else None), NO_INDEX)
+    references = References(np.arange(len(rows) + 1), rows, np.ones(len(rows), np.float32), np.uint16(0 * rows))
+    product = multiply_capped(references, operand, 70, proximity=proximity if is_timed else None)
+    for row, (start, end) in zip(convert_to_rows(product), pairwise(offsets), strict=True):
+        expected = weights[start:end] * (proximity[70 + steps[start:end].cumsum(dtype=int)] if is_timed else 1)
+        assert dict(row) == pytest.approx(dict(zip(indexes[start:end], expected, strict=True)), rel=0.049, abs=0)
+
+
+def test_operand_of_a_large_graph_takes_only_the_bits_that_its_weights_need():
+    narrow_row, wide_row = ([(2**28 - 1 - entry, 0.01 * ratio**entry) for entry in range(24)] for ratio in (0.96, 0.9))
+    assert np.diff(pack_operand(create_lists([narrow_row, wide_row])).offsets).tolist() == [2 + 96, 2 + 96 + 3]
 
 
 @pytest.mark.parametrize("column_count", [1 << 20, 2**32 - 2])

@@ -18,7 +18,7 @@ from coengage.graph.budgets import (
     get_list_budget,
     get_sampling_budget,
 )
-from coengage.graph.packing import MIN_ENTRY_BYTES
+from coengage.graph.packing import MIN_ENTRY_BYTES, ROW_HEADER_SIZE
 from coengage.graph.pagerank import NodeType
 from coengage.graph.products import References, multiply_capped
 from coengage.graph.single_block import build_typed_graph, create_operand, sample_graph, summarize_log
@@ -118,7 +118,7 @@ def test_a_viral_item_and_a_bot_are_sampled_before_the_shuffle():
     sample = sample_histories(histories, LARGE_SAMPLING)
     assert np.bincount(sample.engagements.items).max() == pytest.approx(np.sqrt(150_000 * 4096), rel=0.05)
     assert np.diff(histories.offsets).argmax() not in sample.engagements.users
-    assert np.diff(sample.segments.offsets).max() <= LARGE_SAMPLING.segment_length * MIN_ENTRY_BYTES + 1
+    assert np.diff(sample.segments.offsets).max() <= LARGE_SAMPLING.segment_length * MIN_ENTRY_BYTES + ROW_HEADER_SIZE
 
 
 def test_a_viral_item_keeps_useful_lists_and_creates_no_user_hubs():

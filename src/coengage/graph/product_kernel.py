@@ -12,7 +12,14 @@ from numpy.typing import NDArray
 
 from coengage.core.rows import NeighborLists
 from coengage.graph.lists import sum_rows
-from coengage.graph.packing import MIN_ENTRY_BYTES, SCORE_SHIFT, get_entry_format
+from coengage.graph.packing import (
+    CODES_PER_OCTAVE,
+    MIN_ENTRY_BYTES,
+    ROW_HEADER_SIZE,
+    SCORE_SHIFT,
+    WORD_BITS,
+    read_row_header,
+)
 from coengage.graph.selection import (
     ListArrays,
     TopLists,
@@ -26,11 +33,19 @@ from coengage.graph.selection import (
 from coengage.jit.arrays import as_bytes, as_uint16, copy_elements, fill_array, prefetch_element
 from coengage.jit.columns import allocate_struct, create_struct
 from coengage.jit.float_lanes import OCTAVE, divide_lanes, fill_floats, multiply_add, multiply_lanes_add, raise_two
-from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, load_u8, prefetch, to_int64
+from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, load_u32, prefetch, to_int64
 from coengage.jit.lane_compression import store_lanes
-from coengage.jit.lane_loads import load_byte_lanes, load_word_lanes, look_up_lanes
+from coengage.jit.lane_loads import load_word_lanes, look_up_lanes
 from coengage.jit.types import Array, Float32, Struct, UInt16, UInt32
-from coengage.jit.vectors import LANE_COUNT, count_lanes, fill_lanes, load_vector, order_vectors, store_vector
+from coengage.jit.vectors import (
+    LANE_COUNT,
+    count_lanes,
+    fill_lanes,
+    load_vector,
+    order_vectors,
+    replace_lanes,
+    store_vector,
+)
 
 _PREFETCH_DISTANCE, _TRANSLATION_BATCH_SIZE = 6, 128  # In rows.
 _PREFETCH_END = _PREFETCH_DISTANCE + _TRANSLATION_BATCH_SIZE
@@ -107,7 +122,7 @@ def _load_proximity(proximity: Array[Float32], distance: int, steps: int, lanes:
 def _decode_rows(
     block: Block, reference: int, end: int, proximity: Array[Float32], terms: _Terms, count: int, min_count: int
 ) -> tuple[int, int]:
-    """Append the terms of rows with one format, until their `count` reaches `min_count`. Return both positions."""
+    """Append the terms of rows until their `count` reaches `min_count`. Return both positions."""
     addresses, sizes, columns, values, first_values = (
         block.addresses,
         block.sizes,
@@ -117,22 +132,25 @@ def _decode_rows(
     )
     first_weights, repeat_weights, prior_weights = block.weights, block.repeat_weights, block.prior_weights
     repeat_weights = repeat_weights if len(repeat_weights) else first_weights
-    index_bits, time_bits = load_u8(addresses[reference]), int(len(proximity) > 0)
-    size, max_code, codes_per_octave = get_entry_format(index_bits, time_bits)
-    code_step, zeros = np.int32(np.float32(-OCTAVE) / np.float32(codes_per_octave)), fill_lanes(0)
-    while reference < end and count < min_count and load_u8(addresses[reference]) == index_bits:
+    time_bits, zeros = int(len(proximity) > 0), fill_lanes(0)
+    while reference < end and count < min_count:
         _prefetch_rows(addresses, sizes, reference)
-        address, byte_count = addresses[reference] + 1, sizes[reference] - 1
-        length = byte_count >> 2 if size == MIN_ENTRY_BYTES else byte_count // (MIN_ENTRY_BYTES + 1)
+        index_bits, plane_count, base_code = read_row_header(addresses[reference])
+        address, byte_count = addresses[reference] + ROW_HEADER_SIZE, sizes[reference] - ROW_HEADER_SIZE
+        length, bit = byte_count >> 2, 0
+        if plane_count:
+            length = to_int64(np.uint32(8 * byte_count) // np.uint32(WORD_BITS + plane_count))
         first_weight, repeat_weight = first_weights[reference], repeat_weights[reference]
         distance = len(proximity) // 2 - block.time_positions[reference] if time_bits else 0
         for entry in range(0, length, LANE_COUNT):
             lanes, term = (1 << min(length - entry, LANE_COUNT)) - 1, count + entry
             words = load_word_lanes(address + byte_count - MIN_ENTRY_BYTES * (length - entry), lanes)
             high_bits = words >> 1 >> index_bits - 1
-            if size > MIN_ENTRY_BYTES:
-                high_bits = high_bits + load_byte_lanes(address + entry, lanes) * (1 << 32 - index_bits)
-            weights = raise_two((high_bits >> time_bits & max_code) * code_step)
+            for plane in range(plane_count):
+                mask = load_u32(address + (bit >> 3)) >> (bit & 7) & lanes
+                high_bits = high_bits + replace_lanes(zeros, mask, 1 << WORD_BITS - index_bits + plane)
+                bit += min(length - entry, LANE_COUNT)
+            weights = raise_two(((high_bits >> time_bits) + base_code) * (-OCTAVE // CODES_PER_OCTAVE))
             if time_bits:
                 steps = (high_bits & 1) == 1
                 weights = multiply_lanes_add(

@@ -125,11 +125,12 @@ def rank_partition(store: Store, inputs: ListInputs, partition: int) -> ListResu
 
     plan = inputs.plan
     files: list[dict[NodeType, FileReference]] = [{} for _ in NodeType]
-    user_files = _write_user_lists(store, inputs, partition, rank_nodes(NodeType.USER, NodeType.USER))
+    # The transitions to items are read most often, so they come first and get a worker's row cache.
+    word_counts = count_list_words(store, plan, rank_nodes(NodeType.ITEM, NodeType.ITEM), inputs.statistics[partition])
     rank_nodes(NodeType.USER, NodeType.ITEM)
+    user_files = _write_user_lists(store, inputs, partition, rank_nodes(NodeType.USER, NodeType.USER))
     if plan.config.has_custom_encoder:
         rank_nodes(NodeType.ITEM, NodeType.USER)
-    word_counts = count_list_words(store, plan, rank_nodes(NodeType.ITEM, NodeType.ITEM), inputs.statistics[partition])
     return ListResult(files, user_files, word_counts)
 
 
