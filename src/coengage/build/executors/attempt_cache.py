@@ -13,12 +13,15 @@ import xxhash
 from coengage.build.executor import Result
 from coengage.config import Config
 from coengage.core.errors import UnavailableError
+from coengage.core.files import FileReference
 
 
 class _CanonicalPickler(pickle.Pickler):
     """Its output depends neither on the order of sets, nor on the settings that differ between controllers."""
 
     def persistent_id(self, value: object) -> object:
+        if isinstance(value, FileReference):  # A stage has tens of thousands, and each field would cost a call.
+            return f"{value.name} {value.checksum} {value.addresses}"
         if isinstance(value, Config):
             return [value.build, value.ranking, value.events, value.serving]
         return sorted(value, key=repr) if isinstance(value, set | frozenset) else None

@@ -20,12 +20,13 @@ from coengage.events.readers.input_file import StoredInput
 from coengage.events.tables import ReadReport
 from coengage.log.archive.bundle import generate_segment_name
 from coengage.log.archive.import_marks import check_import_upload
-from coengage.log.archive.store import CONCURRENT_REQUESTS, Archive
+from coengage.log.archive.store import Archive
 from coengage.log.format.tombstones import Tombstones
 from coengage.log.imports.conversion import encode_segments
 from coengage.log.imports.inputs import list_import_files, open_import_file, read_import_files
 from coengage.log.imports.jobs import JobInput
 from coengage.log.imports.messages import CONVERSION_PATH, LISTING_PATH, ConversionRequest, ListedFile, TaskResult
+from coengage.log.imports.worker_pool import TASKS_PER_THREAD
 from coengage.log.maintenance.compaction_plan import MAX_MERGED_BYTES
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.read.reader import SegmentReader
@@ -38,6 +39,7 @@ Result = TypeVar("Result")
 
 _SEGMENT_MEMORY_SHARE = 1 / 8  # Of `build.task_memory`. A task's peak is about four times its segment.
 _MAX_DOWNLOAD_BYTES = 64 << 20  # Of a task's files. From a larger file, only the used columns are read.
+_CONCURRENT_DOWNLOADS = 4  # Per task.
 _task_warnings: contextvars.ContextVar[list[str]] = contextvars.ContextVar("task_warnings")
 
 
@@ -66,7 +68,7 @@ class ImportService:
     ) -> None:
         self._etcd, self._archive = etcd, archive
         self._threads = ThreadPoolExecutor(thread_count, "import")
-        self._download_threads = ThreadPoolExecutor(CONCURRENT_REQUESTS, "download")
+        self._download_threads = ThreadPoolExecutor(TASKS_PER_THREAD * thread_count, "download")
         self._max_segment_size = int(min(2 * MAX_MERGED_BYTES, _SEGMENT_MEMORY_SHARE * config.build.task_memory))
         self._tombstones = TombstoneCache(etcd, SegmentReader(files, config.cluster.storage_nodes, range(SLOT_COUNT)))
         self._tombstone_revision = 0
@@ -104,7 +106,7 @@ class ImportService:
             return await asyncio.wrap_future(self._download_threads.submit(open_import_file, file, may_download))
 
         may_download = sum(file.size for file in request.files) <= _MAX_DOWNLOAD_BYTES
-        sources = await map_concurrently(open_file, request.files, CONCURRENT_REQUESTS)
+        sources = await map_concurrently(open_file, request.files, _CONCURRENT_DOWNLOADS)
         report, tombstones, mark = ReadReport(), await self._load_tombstones(), request.mark
         self._opened_sources[id(request)] = sources
         tables = read_import_files(request, sources, report)
