@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from coengage.core.rows import NeighborLists, Rows, compute_offsets
 from coengage.jit.arrays import as_uint32
 from coengage.jit.intrinsics import compile_entry, compile_inline, load_u8
-from coengage.jit.types import Array, Bytes, Float32, Struct, UInt8, UInt16, UInt32, get_dtype
+from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32, get_dtype
 from coengage.jit.vectors import LANE_COUNT
 
 
