@@ -25,7 +25,7 @@ from coengage.jit.types import Array, Bytes, UInt8, UInt32
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.local_responses import LocalSteps, respond_locally
 from coengage.retrieval.requests import Envelope
-from coengage.retrieval.response_json import write_responses
+from coengage.retrieval.response_writer import write_responses
 from coengage.retrieval.routing import pack_requests
 
 BATCH_SIZE, RESPONSE_COUNT, LOOKUP_COUNT = 8, 8000, 200_000

@@ -11,6 +11,8 @@ from urllib.parse import urlencode
 import psutil
 import pytest
 
+from coengage.core.binary_results import BINARY_MEDIA_TYPE
+from tests.support.binary_results import decode_results
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
 from coengage.roles.server.runtime.metrics import LATENCY_BOUNDS, Counter
@@ -268,3 +270,55 @@ def test_connections_are_spread_evenly_and_a_killed_process_is_replaced(server):
     killed.kill()
     wait_until(lambda: not killed.is_running(), "the process to be reaped")
     wait_until(lambda: len(count_connections_by_process(server, 2)) == 2, "a replacement process")
+
+
+BINARY_HEADER = f"Accept: {BINARY_MEDIA_TYPE}"
+
+
+def check_binary_response(send_request, target, method="GET", body=b"", headers=()):
+    expected = send_request(target, method, body, headers).decode_json()
+    response = send_request(target, method, body, [*headers, BINARY_HEADER])
+    if "explain" in target:
+        assert response.headers["content-type"] == "application/json" and response.decode_json() == expected
+    else:
+        assert response.headers["content-type"] == BINARY_MEDIA_TYPE
+        expected_results = [tuple(result.values()) for result in expected.get("results", [expected])]
+        assert list(decode_results(response.body)) == expected_results and expected_results[0][3]
+
+
+def test_binary_responses_have_the_fields_of_json_for_own_and_forwarded_users(servers):
+    user_reads = [(f"/v1/recommendations?user_id=user-{user}",) for user in range(8)]
+    for server in servers:
+        with HttpSocket(server.port) as connection:  # A kernel matches the repeated requests of both formats.
+            for read in [*READS, *user_reads] * 2:
+                check_binary_response(connection.send_request, *read)
+
+
+@pytest.mark.parametrize(
+    ("accept", "is_binary"),
+    [
+        (f"application/json;q=0.5, {BINARY_MEDIA_TYPE.upper()}", True),
+        (f"*/*, {BINARY_MEDIA_TYPE} ; q=0.1", True),
+        (f"application/json, {BINARY_MEDIA_TYPE};q=0.9", False),
+        (f"{BINARY_MEDIA_TYPE};q=0", False),
+        (f"{BINARY_MEDIA_TYPE}2, ;q=x,", False),
+        ("*/*", False),
+    ],
+)
+def test_accept_selects_the_format(server, accept, is_binary):
+    response = server.send_request(RECOMMENDATION_TARGET, headers=[f"Accept: {accept}"])
+    assert response.headers["content-type"] == (BINARY_MEDIA_TYPE if is_binary else "application/json")
+
+
+@pytest.mark.parametrize("read", READS, ids=lambda read: f"{read[1]} {read[0]}")
+def test_a_lagging_server_keeps_the_format_and_binary_responses_have_the_flags(servers, read):
+    servers[1].set_state(pool_lag=1.1)
+    wait_until(lambda: not read_document(servers[1], read)["pool_degraded"], "the answer of a current server")
+    check_binary_response(servers[1].send_request, *read)
+    for server in servers:
+        server.set_state(pool_lag=1.1, age=6 * 3600 + 1 if server is servers[0] else 0)
+    initial_counters = servers[0].read_metrics().counters
+    check_binary_response(servers[0].send_request, *read)
+    for counter in Counter.STALE_RESPONSES, Counter.DEGRADED_RESPONSES:
+        expected = initial_counters[counter] + 2
+        wait_until(lambda: servers[0].read_metrics().counters[counter] == expected, "the counts")  # noqa: B023

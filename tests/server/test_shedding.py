@@ -22,7 +22,7 @@ from tests.support.local_server import start_local_server
 from tests.support.waiting import wait_until_async
 
 TARGET = "/v1/recommendations?user_id=reader"
-OTHER_TARGET = "/v1/similar-items?item_id=unknown"
+OTHER_TARGET = "/v1/similar-users?user_id=unknown"
 
 
 @pytest.fixture

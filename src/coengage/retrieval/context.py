@@ -151,6 +151,7 @@ class RequestState(Struct):
     used_budget: int  # No item within this lower budget is still a candidate.
     is_truncated: bool  # The budget has cut off a seed's list.
     is_degraded: bool
+    is_binary: bool  # Unlike `options`, it is also valid if another server has ranked the request.
     # A result's value is its score in millionths, above SOURCE_BIT_COUNT bits of sources.
     result_keys: Array[UInt32]
     result_values: Array[Int32]

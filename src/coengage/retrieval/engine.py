@@ -26,7 +26,8 @@ from coengage.retrieval.options import hash_scenario
 from coengage.retrieval.planning import choose_seeds, open_batch
 from coengage.retrieval.profiles import Profile
 from coengage.retrieval.requests import MAX_BATCH_SIZE, MAX_COUNT, MAX_SEED_ITEMS, Envelope, Request, Responses
-from coengage.retrieval.response_json import ResponseWriter, ResultId, encode_fragments, write_responses
+from coengage.retrieval.response_parts import ResponseWriter, ResultId, encode_fragments
+from coengage.retrieval.response_writer import write_responses
 from coengage.retrieval.result_messages import read_results, write_results
 from coengage.retrieval.routing import Router, pack_requests, route_requests
 from coengage.retrieval.scoring.accumulator import create_accumulator

@@ -5,7 +5,8 @@ from coengage.jit.types import Bytes, Struct
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context
 from coengage.retrieval.planning import choose_seeds, open_batch
-from coengage.retrieval.response_json import ResponseWriter, write_responses
+from coengage.retrieval.response_parts import ResponseWriter
+from coengage.retrieval.response_writer import write_responses
 from coengage.retrieval.routing import Router, route_requests
 
 NOT_LOCAL = -1

@@ -55,6 +55,7 @@ class Request(NamedTuple):
     u2i2i_weight: float = 1.0
     u2u2i_weight: float = 1.0
     fallback_weight: float = 1.0
+    is_binary: bool = False  # The format of the response.
 
     def list_terms(self) -> tuple[Sequence[bytes], Sequence[bytes], Sequence[bytes]]:
         """Return the included values, the excluded values and the limits."""
@@ -76,7 +77,7 @@ class Envelope(NamedTuple):
     version: int
     stale: bool = False
     pool_degraded: bool = False
-    http_head: bytes = b""  # The HTTP response up to the value of its last header, Content-Length.
+    http_head: bytes = b""  # A JSON response up to the value of its last header, Content-Length.
 
 
 class Responses(NamedTuple):

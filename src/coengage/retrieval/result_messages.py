@@ -1,6 +1,6 @@
 """The reply to RANK_REQUESTS, from which the server that received the requests writes their responses.
 
-It has a uint32 per request (its result count, and _DEGRADED_FLAG), all keys, all values, and the IDs of the new items.
+It has a uint32 per request (its result count, and two flags), all keys, all values, and the IDs of the new items.
 """
 
 from coengage.index.formats import ROW_PADDING
@@ -11,7 +11,7 @@ from coengage.live.items import write_new_ids
 from coengage.retrieval.context import Batch, Context
 from coengage.retrieval.requests import MAX_COUNT
 
-_DEGRADED_FLAG = 1 << 31
+_DEGRADED_FLAG, _BINARY_FLAG = 1 << 31, 1 << 30
 
 
 @compile_entry
@@ -20,7 +20,7 @@ def write_results(context: Context, batch: Batch, reply: Bytes) -> int:
     words, total_count = as_uint32(reply), 0
     for row in range(batch.request_count):
         request = batch.requests[row]
-        words[row] = request.result_count | _DEGRADED_FLAG if request.is_degraded else request.result_count
+        words[row] = request.result_count | _DEGRADED_FLAG * request.is_degraded | _BINARY_FLAG * request.is_binary
         total_count += request.result_count
     copy_elements(words[batch.request_count :], batch.result_keys, total_count)
     copy_elements(as_int32(reply)[batch.request_count + total_count :], batch.result_values, total_count)
@@ -36,10 +36,8 @@ def read_results(batch: Batch, request_count: int, reply: Bytes) -> None:
     words, total_count = as_uint32(reply), 0
     for row in range(min(request_count, len(words))):
         request = batch.requests[row]
-        request.result_count, request.is_degraded = (
-            min(words[row] & ~_DEGRADED_FLAG, MAX_COUNT),
-            words[row] >= _DEGRADED_FLAG,
-        )
+        request.result_count = min(words[row] % _BINARY_FLAG, MAX_COUNT)
+        request.is_degraded, request.is_binary = words[row] & _DEGRADED_FLAG != 0, words[row] & _BINARY_FLAG != 0
         total_count += request.result_count
     if 4 * (request_count + 2 * total_count) + ROW_PADDING > len(reply):
         raise ValueError("a reply is truncated")

@@ -30,6 +30,7 @@ class RequestOptions(Struct):
     u2i2i_weight: Float32
     u2u2i_weight: Float32
     fallback_weight: Float32
+    is_binary: bool
 
 
 class PackedIds(Struct):

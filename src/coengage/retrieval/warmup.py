@@ -34,7 +34,7 @@ from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.completeness import lacks_records_for_terms
 from coengage.retrieval.graph_reads import write_degrees, write_ids, write_list, write_nodes
 from coengage.retrieval.planning import choose_seeds, open_batch
-from coengage.retrieval.response_json import write_responses
+from coengage.retrieval.response_writer import write_responses
 from coengage.retrieval.result_messages import read_results, write_results
 from coengage.retrieval.routing import PACKED_REQUEST, route_requests
 

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from coengage.config import Config
+from coengage.core.binary_results import BINARY_MEDIA_TYPE
 from coengage.core.errors import Problem
 from coengage.events.decoding import JSON_MEDIA_TYPE
 from coengage.roles.server.http.responses import PROBLEM_MEDIA_TYPE
@@ -79,6 +80,8 @@ def _describe_operation(route: Route, config: Config, components: Schema) -> Sch
         "parameters": _describe_parameters(route, config),
         "responses": _describe_responses(route, components),
     }
+    if "is_binary" in route.annotations:  # As a response type, generated clients would accept it without a decoder.
+        operation["description"] += f" With `Accept: {BINARY_MEDIA_TYPE}`, the response is binary."
     if route.get_body_types:
         content = _describe_content(route.get_body_types(tuple(config.events.weights)), components)
         operation["requestBody"] = {"required": True, "content": content}

@@ -4,7 +4,9 @@ import asyncio
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import astuple
 
+from coengage.core.binary_results import BINARY_MEDIA_TYPE, encode_result
 from coengage.core.errors import InvalidInputError
 from coengage.core.results import MAX_BATCH_USERS, Recommendations, SimilarItems, SimilarUsers
 from coengage.retrieval.options import NodeId, encode_id
@@ -35,50 +37,62 @@ class Explanation(Recommendations, frozen=True):
     reasons: Annotated[list[list[str]], Meta(description="For each item, the seeds that contribute most.")]
 
 
-def get_recommendations(retriever: Retriever, query: RecommendationQuery) -> tuple[Request, int | None]:
+def get_recommendations(
+    retriever: Retriever, query: RecommendationQuery, is_binary: bool
+) -> tuple[Request, int | None]:
     """Return a user's candidates, best first. An unknown user gets the fallback."""
-    return query.to_request(retriever.scenarios), query.min_version
+    return query.to_request(retriever.scenarios)._replace(is_binary=is_binary), query.min_version
 
 
-def query_recommendations(retriever: Retriever, body: RecommendationBody) -> tuple[Request, int | None]:
+def query_recommendations(
+    retriever: Retriever, body: RecommendationBody, is_binary: bool
+) -> tuple[Request, int | None]:
     """Return candidates for a user, for seed items or for both, without the excluded items."""
-    return body.to_request(retriever.scenarios), body.min_version
+    return body.to_request(retriever.scenarios)._replace(is_binary=is_binary), body.min_version
 
 
-async def recommend_batch(retriever: Retriever, body: BatchBody) -> Content:
+async def recommend_batch(retriever: Retriever, body: BatchBody, is_binary: bool) -> Content:
     """Return candidates for many users, in order and all from one version. This is meant for offline use."""
     fields = body.create_fields(retriever.scenarios)
-    requests = [Request(encode_id(user_id, "user_id"), **fields) for user_id in body.user_ids]
+    requests = [Request(encode_id(user_id, "user_id"), is_binary=is_binary, **fields) for user_id in body.user_ids]
     snapshot = await retriever.confirm_snapshot(body.min_version)
     chunks: list[bytes] = []
     step = min(_SLICE_USER_COUNT, _SLICE_ITEM_COUNT // requests[0].count)
     for start in range(0, len(requests), step):
         bodies = (await snapshot.recommend(requests[start : start + step])).bodies
-        chunks.append((b"," if chunks else b'{"results":[') + b",".join(bodies))
+        chunks.append(b"".join(bodies) if is_binary else (b"," if chunks else b'{"results":[') + b",".join(bodies))
         if sum(map(len, chunks)) > MAX_BATCH_RESPONSE_BYTES:
             raise InvalidInputError(f"the response exceeds {MAX_BATCH_RESPONSE_BYTES} bytes: send fewer user_ids")
         await asyncio.sleep(0)
+    if is_binary:
+        return Content(chunks, BINARY_MEDIA_TYPE)
     chunks[-1] += b"]}"
     return Content(chunks)
 
 
-async def get_similar_items(retriever: Retriever, query: SimilarItemsQuery) -> SimilarItems:
+def _encode_neighbors(result: SimilarItems | SimilarUsers, is_binary: bool) -> object:
+    return Content([encode_result(*astuple(result))], BINARY_MEDIA_TYPE) if is_binary else result
+
+
+async def get_similar_items(retriever: Retriever, query: SimilarItemsQuery, is_binary: bool) -> object:
     """Return an item's PageRank neighbors. An unknown item has none."""
-    return await query_similar_items(retriever, query)
+    return await query_similar_items(retriever, query, is_binary)
 
 
-async def query_similar_items(retriever: Retriever, body: SimilarItemsBody) -> SimilarItems:
+async def query_similar_items(retriever: Retriever, body: SimilarItemsBody, is_binary: bool) -> object:
     """Return an item's PageRank neighbors, for parameters in a JSON body."""
     item_id, fields = encode_id(body.item_id, "item_id"), body.create_fields(retriever.scenarios)
     snapshot = await retriever.confirm_snapshot(body.min_version)
-    return SimilarItems(**await snapshot.find_similar("items", item_id, **fields))
+    return _encode_neighbors(SimilarItems(**await snapshot.find_similar("items", item_id, **fields)), is_binary)
 
 
-async def get_similar_users(retriever: Retriever, query: SimilarUsersQuery) -> SimilarUsers:
+async def get_similar_users(retriever: Retriever, query: SimilarUsersQuery, is_binary: bool) -> object:
     """Return a user's PageRank neighbors. An unknown user has none."""
     user_id = encode_id(query.user_id, "user_id")
     snapshot = await retriever.confirm_snapshot(query.min_version)
-    return SimilarUsers(**await snapshot.find_similar("users", user_id, count=query.count))
+    return _encode_neighbors(
+        SimilarUsers(**await snapshot.find_similar("users", user_id, count=query.count)), is_binary
+    )
 
 
 async def _explain(retriever: Retriever, request: Request, min_version: int | None) -> Explanation:
@@ -87,9 +101,9 @@ async def _explain(retriever: Retriever, request: Request, min_version: int | No
 
 async def explain_recommendations(retriever: Retriever, query: RecommendationQuery) -> Explanation:
     """Return a user's candidates with the seed items and the cluster behind each."""
-    return await _explain(retriever, *get_recommendations(retriever, query))
+    return await _explain(retriever, *get_recommendations(retriever, query, is_binary=False))
 
 
 async def explain_query(retriever: Retriever, body: RecommendationBody) -> Explanation:
     """Return the candidates of any recommendation request, with the seed items and the cluster behind each."""
-    return await _explain(retriever, *query_recommendations(retriever, body))
+    return await _explain(retriever, *query_recommendations(retriever, body, is_binary=False))

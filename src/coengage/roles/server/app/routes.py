@@ -1,6 +1,6 @@
 """Every route of the public port. To add one, write its handler, list it here, and describe it in docs/api.md."""
 
-from coengage.core.results import RecommendationBatch, Recommendations
+from coengage.core.results import RecommendationBatch, Recommendations, SimilarItems, SimilarUsers
 from coengage.events.decoding import JSON_MEDIA_TYPE, describe_event_bodies
 from coengage.events.item_decoding import MAX_ITEM_BODY_BYTES, describe_item_bodies
 from coengage.events.schema import MAX_BODY_BYTES
@@ -17,7 +17,8 @@ from coengage.roles.server.app import version_routes as versions
 from coengage.roles.server.http.route import ADMIN, ANY_KEY, PUBLIC, READ, WRITE, Route
 from coengage.roles.server.runtime.metrics import UNKNOWN_ROUTE
 
-_RECOMMENDATIONS = {JSON_MEDIA_TYPE: Recommendations}
+_RECOMMENDATIONS, _ITEMS = {JSON_MEDIA_TYPE: Recommendations}, {JSON_MEDIA_TYPE: SimilarItems}
+_USERS = {JSON_MEDIA_TYPE: SimilarUsers}
 _ID_LIST_BYTES = 8 << 20  # MAX_DIRECTIVE_IDS of the longest IDs, with every non-ASCII character escaped.
 
 ROUTES = (
@@ -36,9 +37,11 @@ ROUTES = (
         response_limit=retrieval.MAX_BATCH_RESPONSE_BYTES,
         response_types={JSON_MEDIA_TYPE: RecommendationBatch},
     ),
-    Route("GET", "/v1/similar-items", READ, retrieval.get_similar_items, "read", concurrency=64),
-    Route("POST", "/v1/similar-items", READ, retrieval.query_similar_items, "read", concurrency=64),
-    Route("GET", "/v1/similar-users", READ, retrieval.get_similar_users, "read", concurrency=64),
+    Route("GET", "/v1/similar-items", READ, retrieval.get_similar_items, "read", concurrency=64, response_types=_ITEMS),
+    Route(
+        "POST", "/v1/similar-items", READ, retrieval.query_similar_items, "read", concurrency=64, response_types=_ITEMS
+    ),
+    Route("GET", "/v1/similar-users", READ, retrieval.get_similar_users, "read", concurrency=64, response_types=_USERS),
     Route("GET", "/v1/explain", READ, retrieval.explain_recommendations, "read", concurrency=4),
     Route("POST", "/v1/explain", READ, retrieval.explain_query, "read", concurrency=4),
     Route(

@@ -7,7 +7,9 @@ from typing import Protocol
 
 import httptools
 
+from coengage.core.binary_results import BINARY_MEDIA_TYPE
 from coengage.core.errors import BatchTooLargeError, InvalidInputError, UnsupportedMediaTypeError
+from coengage.events.decoding import JSON_MEDIA_TYPE
 from coengage.roles.server.http.access import ACCESS_HEADERS
 from coengage.roles.server.http.responses import HttpError
 
@@ -15,6 +17,7 @@ MAX_URL_BYTES = 8 << 10
 MAX_HEADER_BYTES = 32 << 10
 MAX_REQUEST_ID_BYTES = 128
 _REQUEST_ID_PATTERN = re.compile(rb"[ -~]{1,%d}" % MAX_REQUEST_ID_BYTES)
+_QUALITY_PATTERN = re.compile(r";q=([01](?:\.\d*)?)")
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 
 
@@ -35,6 +38,14 @@ class HttpRequest:
         """Return the X-Request-ID header, or nothing unless it is short and printable."""
         request_id = self.headers.get(b"x-request-id")
         return request_id if request_id and _REQUEST_ID_PATTERN.fullmatch(request_id) else b""
+
+    def prefers_binary(self) -> bool:
+        """Return whether the Accept header names the binary response, and doesn't give JSON a higher quality."""
+        qualities = {}
+        for media_range in "".join(self.headers.get(b"accept", b"").decode("latin-1").lower().split()).split(","):
+            match = _QUALITY_PATTERN.search(media_range)
+            qualities[media_range.partition(";")[0]] = float(match[1]) if match else 1.0
+        return 0 < qualities.get(BINARY_MEDIA_TYPE, 0) >= qualities.get(JSON_MEDIA_TYPE, 0)
 
     def encode_message(self) -> bytes:
         """Return the request as HTTP/1.1. That is valid only if it was sent without Transfer-Encoding."""

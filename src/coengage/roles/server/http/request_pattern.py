@@ -38,7 +38,7 @@ _BODY_MARKERS = {"user_id": bytes([Marker.JSON_USER_ID]), "count": bytes([Marker
     name: b"%c%d" % (Marker.JSON_LIST, LIST_NAMES.index(name)) for name in ("seed_items", "exclude_items", *_TERM_LISTS)
 }
 # The headers of a recommendation request that the parser or the server reads. All others may vary between requests.
-_READ_HEADERS = {b"connection", b"content-length", b"proxy-connection", b"upgrade"}
+_READ_HEADERS = {b"accept", b"connection", b"content-length", b"proxy-connection", b"upgrade"}
 _VARIABLE_VALUE_PATTERN = re.compile(rb"[ -~]+")
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 import structlog
 
+from coengage.core.binary_results import DEGRADED_FLAG, FORMAT_VERSION, STALE_FLAG
 from coengage.core.errors import CoengageError, UnavailableError
 from coengage.events.decoding import JSON_MEDIA_TYPE
 
@@ -18,6 +19,7 @@ REQUEST_ID_PREFIX = b"\r\nx-request-id: "
 CHUNK_SIZE = 1 << 20  # Copying this much delays other requests by under a millisecond.
 
 _STATUS_LINE_BYTES = len("HTTP/1.1 200")
+_FLAG_SEARCH_BYTES = 512  # A read's head and flags end before this. In an ID, the flags' quotes would be escaped.
 _STATUS_HEADERS = {401: "www-authenticate: Bearer\r\n", 503: "retry-after: 1\r\n"}
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _logger = structlog.get_logger(__name__)
@@ -48,9 +50,9 @@ def _encode_head(status: int, media_type: str, headers: str, unix_time: int) -> 
     ).encode()
 
 
-def get_json_response_head() -> bytes:
+def get_json_response_head(media_type: str = JSON_MEDIA_TYPE) -> bytes:
     """Return a successful response up to the value of its last header, Content-Length."""
-    return _encode_head(200, JSON_MEDIA_TYPE, "", int(time.time()))
+    return _encode_head(200, media_type, "", int(time.time()))
 
 
 def encode_response(value: object, status: int = 200) -> list[bytes]:
@@ -81,6 +83,14 @@ def decode_status(response: bytes) -> tuple[int, str]:
     """Return the status of an encoded response, and its problem's detail if it is an error."""
     status = int(response[:_STATUS_LINE_BYTES].split()[1])
     return status, msgspec.json.decode(response.partition(b"\r\n\r\n")[2])["detail"] if status >= 400 else ""
+
+
+def decode_flags(response: bytes) -> tuple[bool, bool]:
+    """Return `stale` and `pool_degraded` from the start of a read's successful response."""
+    body = response[:_FLAG_SEARCH_BYTES].partition(b"\r\n\r\n")[2]
+    if len(body) > 1 and body[0] == FORMAT_VERSION:
+        return body[1] & STALE_FLAG != 0, body[1] & DEGRADED_FLAG != 0
+    return b'"stale":true' in body, b'"pool_degraded":true' in body
 
 
 class ResponseEdit(NamedTuple):

@@ -26,6 +26,7 @@ class Route:
     - `query`, `body`: validated against their annotations, which are msgspec types.
     - `name`: the rest of the request's path, if `path` ends with NAME_PARAMETER.
     - `request`: the HttpRequest, for a body that is not JSON.
+    - `is_binary`: whether the client prefers the binary response.
 
     It returns a msgspec value or a Content. Its name, docstring and annotations describe the OpenAPI operation.
     """
@@ -67,6 +68,8 @@ class Route:
             raise HttpError(400, f"POST {self.path} takes its parameters in the JSON body, not in the query")
         if "body" in annotations:
             arguments["body"] = parse_body(request.decode_body(self.body_limit), annotations["body"])
+        if "is_binary" in annotations:
+            arguments["is_binary"] = request.prefers_binary()
         if "name" in annotations:
             arguments["name"] = unquote(request.path[len(self.path) - len(NAME_PARAMETER) :])
         return arguments

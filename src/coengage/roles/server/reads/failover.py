@@ -15,6 +15,7 @@ import msgspec
 from yarl import URL
 
 from coengage.config import Config
+from coengage.core.binary_results import BINARY_MEDIA_TYPE
 from coengage.core.errors import Problem, UnavailableError
 from coengage.core.tasks import start_task
 from coengage.events.schema import MAX_BODY_BYTES
@@ -112,9 +113,10 @@ class ReadForwarder:
         """Yield the chunks of a current server's successful response."""
         method, target = request.method.replace("HEAD", "GET"), f"{request.path}?{request.query.decode('latin-1')}"
         headers = {"content-encoding": "gzip"} if request.is_compressed() else {}
+        headers |= {"accept": BINARY_MEDIA_TYPE} if request.prefers_binary() else {}
         timeout = _BULK_READ_TIMEOUT if is_bulk else _READ_TIMEOUT
         async with self._request(method, target, bytes(request.body), headers, timeout) as response:
-            head = b"%b%d\r\n\r\n" % (get_json_response_head(), response.content_length or 0)
+            head = b"%b%d\r\n\r\n" % (get_json_response_head(response.content_type), response.content_length or 0)
             async for chunk in response.content.iter_any():
                 yield head + chunk
                 head = b""

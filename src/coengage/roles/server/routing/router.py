@@ -19,7 +19,7 @@ from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import Admission, HttpConnection
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.responses import HttpError, decode_status
+from coengage.roles.server.http.responses import HttpError, decode_flags, decode_status
 from coengage.roles.server.http.route import ANY_KEY, Route, RouteTable
 from coengage.roles.server.http.write_arrival import check_client, date_write
 from coengage.roles.server.http.write_forms import WriteForm, WriteHandler, create_write_form
@@ -32,7 +32,6 @@ from coengage.roles.server.runtime.metrics import UNKNOWN_ROUTE, Counter, Shared
 from coengage.roles.server.runtime.request_log import SLOW_SECONDS, log_response
 
 _IGNORED_BODY = Admission(body_limit=32 << 10, is_read=True)
-_FLAG_SEARCH_BYTES = 512  # A read's head and flags end before this. In an ID, the flags' quotes would be escaped.
 
 
 @dataclass
@@ -108,10 +107,9 @@ class Router:
             log_response(route.path, 200, request_id, seconds)
         async with contextlib.aclosing(chunks):
             self.metrics.increment(200)
-            self.metrics.increment(Counter.STALE_RESPONSES, b'"stale":true' in first_chunk[:_FLAG_SEARCH_BYTES])
-            self.metrics.increment(
-                Counter.DEGRADED_RESPONSES, b'"pool_degraded":true' in first_chunk[:_FLAG_SEARCH_BYTES]
-            )
+            is_stale, is_degraded = decode_flags(first_chunk)
+            self.metrics.increment(Counter.STALE_RESPONSES, is_stale)
+            self.metrics.increment(Counter.DEGRADED_RESPONSES, is_degraded)
             yield first_chunk
             async for chunk in chunks:
                 yield chunk
@@ -142,7 +140,7 @@ class Router:
     def _create_write_form(self, route: Route, request: HttpRequest, handle_write: WriteHandler) -> WriteForm | None:
         if not request.headers.keys().isdisjoint(ORIGIN_HEADERS) or not self._allow_repetition(route, request):
             return None
-        request.access_headers += (b"content-type",)
+        request.access_headers += (b"content-type", *ORIGIN_HEADERS)
         return create_write_form(request, handle_write)
 
     def _handle_write(
