@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import json
 import socket
+from unittest.mock import Mock
 from urllib.parse import quote, quote_plus, urlencode
 
 import numpy as np
@@ -14,8 +15,16 @@ from hypothesis import strategies as st
 from coengage.jit.intrinsics import get_address
 from coengage.jit.types import Array
 from coengage.retrieval.requests import MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS, Request
+from coengage.roles.server.app.retrieval_routes import query_similar_items
 from coengage.roles.server.http.direct_sockets import DirectSockets
-from coengage.roles.server.http.parameters import RecommendationBody, RecommendationQuery, parse_body, parse_query
+from coengage.roles.server.http.parameters import (
+    RecommendationBody,
+    RecommendationQuery,
+    SimilarItemsBody,
+    SimilarItemsQuery,
+    parse_body,
+    parse_query,
+)
 from coengage.roles.server.http.request_pattern import create_pattern
 from coengage.roles.server.http.request_queue import MAX_INPUT_BYTES, MAX_QUEUE_LENGTH, ReplyAddress
 from coengage.roles.server.http.templates import add_form, get_template
@@ -27,6 +36,10 @@ TEXT_IDS = st.text(min_size=1, max_size=64) | st.sampled_from(["x" * 256, "\U000
 JSON_IDS = TEXT_IDS.filter(set("\b\f\n\r\t").isdisjoint) | st.integers(-(2**62), 10**19 - 1)
 SCENARIOS = {"feed": {"scenario": 1, "count": 9, "filter": (b"type:video",), "max_per_value": (b"author:2",)}}
 SOCKETS = DirectSockets()
+READ_HEADERS = [
+    *("accept", "authorization", "connection", "content-encoding", "content-length", "expect", "host", "origin"),
+    *("proxy-connection", "transfer-encoding", "upgrade", "user-agent", "x-request-id"),
+]
 
 
 def encode_recommendation(encoded_id, trace_id="0", count=7):
@@ -60,6 +73,9 @@ FIRST_GET, FIRST_POST, FIRST_LISTS = encode_recommendation("first"), encode_post
 
 def parse_parameters(request):
     query, body = request.query, request.body
+    if request.path == "/v1/similar-items":
+        parameters = parse_body(body, SimilarItemsBody) if body else parse_query(query, SimilarItemsQuery)
+        return query_similar_items(Mock(scenarios=SCENARIOS), parameters, is_binary=False)
     parameters = parse_body(body, RecommendationBody) if body else parse_query(query, RecommendationQuery)
     return parameters.to_request(SCENARIOS), parameters.min_version
 
@@ -87,6 +103,10 @@ def match_stream(stream, first_request=FIRST_GET):
     return SOCKETS.queue.pop_batch(count), unmatched
 
 
+def list_read_names(request):
+    return [name.lower() for name, _ in request.header_lines if name.lower().decode() in READ_HEADERS]
+
+
 def check_against_parser(stream, first_request=FIRST_GET):
     """Return the unmatched end of `stream`."""
     batch, unmatched = match_stream(stream, first_request)
@@ -94,12 +114,12 @@ def check_against_parser(stream, first_request=FIRST_GET):
     # The appended request shows that the parser agrees on where the last matched one ends.
     *requests, last_request = parse_stream(stream[: len(stream) - len(unmatched)] + FIRST_GET)
     assert last_request.query == parse_stream(FIRST_GET)[0].query
-    header_names = [request.headers.keys() for request in parse_stream(first_request)]
+    header_names = [list_read_names(request) for request in parse_stream(first_request)]
     assert batch.records["sequence"].tolist() == list(range(len(requests)))
     for request, matched_request, record in zip(requests, batch.list_requests(), batch.records, strict=True):
         assert parse_parameters(request) == (matched_request, record["min_version"])
         assert request.get_request_id() == ctypes.string_at(*record["request_id"].tolist())
-        assert request.headers[b"authorization"] == b"Bearer key" and request.headers.keys() in header_names
+        assert request.headers[b"authorization"] == b"Bearer key" and list_read_names(request) in header_names
     return unmatched
 
 
@@ -124,6 +144,38 @@ def test_post_requests_match_whatever_their_ids_lists_and_counts(rows, json_opti
     bodies = [json.dumps(dict(zip(names, (*row, 3, None), strict=True)), **json_options) for row in rows]
     requests = [encode_body(body, [f"X-Request-ID: {len(body)}"]) for body in bodies]
     assert check_against_parser(b"".join(requests), requests[0]) == b""
+
+
+def encode_similar(item_id, count, method):
+    options = {"item_id": item_id, "count": count, "min_version": 3, "filter": {"color": [str(count)]}}
+    return encode_options(options, method).replace(b"recommendations", b"similar-items", 1)
+
+
+@given(st.lists(st.tuples(JSON_IDS, st.integers(1, 1000), st.sampled_from(["GET", "POST"])), min_size=1, max_size=5))
+def test_similar_items_match_whatever_their_ids_counts_and_filters(rows):
+    first_requests = FIRST_GET + encode_similar("first", 1, "GET") + encode_similar("first", 1, "POST")
+    assert check_against_parser(FIRST_GET.join(encode_similar(*row) for row in rows), first_requests) == b""
+
+
+def insert_line(request, index, line):
+    lines = request.split(b"\r\n")
+    return b"\r\n".join([*lines[:index], line, *lines[index:]])
+
+
+@given(st.lists(st.tuples(st.integers(1, 4), st.text("aZ-_0", min_size=1), st.text("a ~\t:;é", max_size=40))))
+def test_unread_headers_may_be_added_anywhere(lines):
+    for first_request in FIRST_GET, FIRST_POST:
+        request = first_request.replace(b"traceparent", b"Cookie")
+        for index, name, value in lines:
+            request = insert_line(request, index, f"{name}:{value}".encode())
+        assert check_against_parser(request * 2, first_request) == b""
+
+
+@pytest.mark.parametrize("name", READ_HEADERS)
+def test_a_request_with_a_further_read_header_does_not_match(name):
+    for index, spelling in enumerate([name, name.upper(), name.title()], 1):
+        request = insert_line(FIRST_GET, index, f"{spelling}: 1".encode())
+        assert match_stream(request)[1] == request
 
 
 NAMES = st.text('ab &%é"', min_size=1, max_size=5)
@@ -206,7 +258,9 @@ def test_whatever_matches_has_the_same_meaning_for_the_parser(encode, encoded_id
     ("first_request", "stream"),
     [
         (FIRST_GET, encode_recommendation("a$%41")),
-        (FIRST_GET, encode_recommendation("a", "0$0")),
+        *((FIRST_GET, encode_recommendation("a", text)) for text in ("0$0", "0123456789$0123456789", "0\r$", "$\n")),
+        *((FIRST_GET, insert_line(FIRST_GET, 2, line)) for line in (b"$: 1", b"$a: 1", b"a$: 1", b"a$ 1", b"Hos$: 1")),
+        (encode_similar("a", 1, "GET"), encode_similar("a", 1, "GET").replace(b"item_id=a", b"item_id=$")),
         (FIRST_GET, encode_recommendation("a", count="$")),
         (FIRST_GET, encode_recommendation("a", count="100$")),
         (FIRST_POST, encode_post('"a$n"')),

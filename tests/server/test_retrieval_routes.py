@@ -12,11 +12,11 @@ import psutil
 import pytest
 
 from coengage.core.binary_results import BINARY_MEDIA_TYPE
-from tests.support.binary_results import decode_results
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
 from coengage.roles.server.runtime.metrics import LATENCY_BOUNDS, Counter
 from coengage.roles.server.versions.routes import ShardRoute
+from tests.support.binary_results import decode_results
 from tests.support.http_socket import HttpSocket, encode_request
 from tests.support.request_processes import start_server
 from tests.support.serving_files import generate_graph, write_graph

@@ -1,8 +1,7 @@
 """The binary response, which docs/clients.md specifies. A batch is the concatenation of its results."""
 
 import struct
-from collections.abc import Iterator, Sequence
-from typing import Any
+from collections.abc import Sequence
 
 BINARY_MEDIA_TYPE = "application/vnd.coengage.candidates"
 FORMAT_VERSION = 1

@@ -5,6 +5,7 @@ from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.retrieval.context import Batch, Context
 from coengage.retrieval.scenario_counts import count_response
 from coengage.retrieval.scoring.ranking import rank_request
+from coengage.retrieval.similar_items import rank_similar_items
 from coengage.retrieval.sources.popular import refresh_popular
 from coengage.retrieval.sources.table import plan_sources
 from coengage.retrieval.sources.trending import refresh_trending
@@ -29,7 +30,7 @@ def rank_requests(context: Context, batch: Batch) -> None:
     _refresh_shared_lists(context)
     result_count = 0
     for row in range(batch.request_count + 1):
-        if row < batch.request_count:
+        if row < batch.request_count and not batch.requests[row].is_similar:
             plan_sources(context, batch.requests[row])
         if row > 0:
             request = batch.requests[row - 1]
@@ -37,6 +38,9 @@ def rank_requests(context: Context, batch: Batch) -> None:
                 batch.result_keys[result_count:],
                 batch.result_values[result_count:],
             )
-            rank_request(context, request)
-            count_response(context, request)
+            if request.is_similar:
+                rank_similar_items(context, request)
+            else:
+                rank_request(context, request)
+                count_response(context, request)
             result_count += request.result_count

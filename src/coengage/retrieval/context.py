@@ -95,6 +95,21 @@ class Fusion(Struct):
     candidate_count: int
 
 
+class SimilarItemMemory(Struct):
+    # The popularity correction, and its factors for small degrees.
+    list_exponent: float
+    similar_exponent: float
+    factors: Array[Float32]
+    # The current item's neighbors in the graph.
+    keys: Array[UInt32]
+    weights: Array[float]
+    # The items of its tiers so far, before any filter, and their lowest weight.
+    ranked_keys: Array[UInt32]
+    ranked_values: Array[Int32]  # Of the last selection.
+    ranked_count: int
+    min_weight: float
+
+
 class SourceRange(Struct):
     """A source's entries in the accumulator, whose values sum to at most `share`."""
 
@@ -127,6 +142,7 @@ class Context(Struct):
     accumulator: Accumulator
     head_queue: HeadQueue
     source_ranges: Array[SourceRange]
+    similar_items: SimilarItemMemory
     leaders: SharedList  # The best items of all half-lives, before they are summed.
 
 
@@ -151,7 +167,9 @@ class RequestState(Struct):
     used_budget: int  # No item within this lower budget is still a candidate.
     is_truncated: bool  # The budget has cut off a seed's list.
     is_degraded: bool
-    is_binary: bool  # Unlike `options`, it is also valid if another server has ranked the request.
+    # Unlike `options`, these two are also valid if another server has ranked the request.
+    is_binary: bool
+    is_similar: bool
     # A result's value is its score in millionths, above SOURCE_BIT_COUNT bits of sources.
     result_keys: Array[UInt32]
     result_values: Array[Int32]

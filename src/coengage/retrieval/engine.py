@@ -44,6 +44,7 @@ from coengage.retrieval.seeds import (
     create_seed_selector,
 )
 from coengage.retrieval.shard import Shard
+from coengage.retrieval.similar_items import create_similar_item_memory
 from coengage.retrieval.sources import popular, trending
 from coengage.retrieval.sources.table import SOURCES
 from coengage.retrieval.sources.value_lists import create_value_lists
@@ -71,7 +72,7 @@ def _create_shared_list(capacity: int) -> SharedList:
 
 
 def _create_batch() -> Batch:
-    result_count = (MAX_BATCH_SIZE + 1) * MAX_COUNT  # A request uses the memory after its results.
+    result_count = (MAX_BATCH_SIZE + 2) * MAX_COUNT  # A request uses the memory after its results.
     return Batch(
         requests=allocate_array(RequestState, MAX_BATCH_SIZE),
         profiles=allocate_array(Profile, MAX_BATCH_SIZE),
@@ -111,6 +112,7 @@ class Engine:
             seed_selector=create_seed_selector(),
             extended_seeds=allocate_array(Seed, MAX_SEED_COUNT),
             accumulator=create_accumulator(),
+            similar_items=create_similar_item_memory(shard.manifest.ranking),
             head_queue=create_head_queue(shard.live.items),
             source_ranges=allocate_array(SourceRange, len(SOURCES)),
             leaders=_create_shared_list(SCALE_COUNT * trending.MAX_LENGTH),

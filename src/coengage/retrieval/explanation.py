@@ -6,14 +6,19 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from coengage.core.ids import hash_rows
 from coengage.core.rows import Buffer, Rows
 from coengage.index.formats import ITEM_IDS, ITEM_LISTS, NO_INDEX
+from coengage.index.lists import DecodedList
 from coengage.jit.types import Bytes
+from coengage.live.item_queues import MAX_QUEUE_COUNT, MAX_QUEUE_LEVEL, NEW_ITEM_FLAG, QUEUE_LENGTH
+from coengage.live.state import LiveState
 from coengage.retrieval.engine import Engine, RequestGroup
+from coengage.retrieval.hop import HOP_SEED_COUNT
 from coengage.retrieval.messages import EXPLAIN_REQUEST, encode_message
-from coengage.retrieval.neighbors import extend_list, read_new_item_queue
 from coengage.retrieval.requests import ALL_SOURCES, U2I2I, Envelope, Request
 from coengage.retrieval.routing import pack_requests
+from coengage.retrieval.shard import Shard, WeightedIndexes
 
 _REASON_COUNT = 3
 
@@ -38,6 +43,29 @@ def _group_request(engine: Engine, request: Request) -> RequestGroup:
     return group
 
 
+def _read_new_item_queue(live: LiveState, item_id: bytes) -> WeightedIndexes:
+    """Return the distinct keys in a new item's queue, and their shares of its weight."""
+    queue_id = NEW_ITEM_FLAG + int(hash_rows(Rows.from_buffers([item_id]), 0)[0]) % NEW_ITEM_FLAG
+    words = live.item_queues.words.values.reshape(-1, QUEUE_LENGTH)[queue_id % live.item_queues.queue_count].copy()
+    tags, levels = np.divmod(words.view(np.uint32)[1::2], MAX_QUEUE_LEVEL + 1)
+    is_own = (tags == queue_id // MAX_QUEUE_COUNT) & (levels != 0)
+    keys, rows = np.unique(words[is_own].astype(np.uint32), return_inverse=True)
+    weights = np.bincount(rows, levels[is_own] ** 2.0)
+    return keys, weights / (weights.sum() or 1)
+
+
+def _extend_list(shard: Shard, item: int, item_list: DecodedList) -> WeightedIndexes:
+    """Return the list of `item`. If it is pruned, add its first neighbors' lists (see hop.py)."""
+    keys, weights, pruned_share = item_list
+    if not pruned_share:
+        return keys, weights
+    factors = pruned_share * weights[:HOP_SEED_COUNT] / weights[:HOP_SEED_COUNT].sum()
+    lists = shard.read_lists(ITEM_LISTS, keys[:HOP_SEED_COUNT])
+    keys, rows = np.unique(np.concatenate([keys, *(neighbors.indexes for neighbors in lists)]), return_inverse=True)
+    terms = [weights, *(factor * neighbors.weights for factor, neighbors in zip(factors, lists, strict=True))]
+    return keys[keys != item], np.bincount(rows, np.concatenate(terms))[keys != item]
+
+
 def explain(engine: Engine, request: Request) -> dict[str, Any]:
     """Return the response for a user of this shard with `cluster`, `seeds`, `hidden_seed_count` and `reasons`.
 
@@ -54,7 +82,7 @@ def explain(engine: Engine, request: Request) -> dict[str, Any]:
     included_terms, excluded_terms, _ = request.list_terms()
     has_hop, seed_lists = request.seed_items or included_terms or excluded_terms, []
     for seed, seed_list in zip(seeds.tolist(), shard.read_lists(ITEM_LISTS, seeds), strict=True):
-        seed_lists.append(extend_list(shard, seed, seed_list) if has_hop else seed_list[:2])
+        seed_lists.append(_extend_list(shard, seed, seed_list) if has_hop else seed_list[:2])
     responses = engine.collect_responses([_group_request(engine, request)], {}, Envelope(0))
     response = msgspec.json.decode(responses.bodies[0])
 
@@ -69,7 +97,7 @@ def explain(engine: Engine, request: Request) -> dict[str, Any]:
         item_id: [*contributions[index]] for item_id, index in zip(response["items"], item_indexes, strict=True)
     }
     for seed_id in dict.fromkeys(new_ids):
-        keys, shares = read_new_item_queue(shard.live, seed_id.encode())
+        keys, shares = _read_new_item_queue(shard.live, seed_id.encode())
         if len(keys):
             seed_ids.append(seed_id)
         weights = shares * max(all_weights, default=1.0)  # A new seed is listed, or among the user's newest items.

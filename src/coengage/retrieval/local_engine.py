@@ -7,12 +7,14 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
+from coengage.core.results import SimilarItems
 from coengage.core.rows import Rows, compute_offsets
 from coengage.index.formats import USER_IDS
 from coengage.live.frame_reader import FrameReader
@@ -21,9 +23,8 @@ from coengage.live.writer import LiveWriter
 from coengage.retrieval.attributes.updates import load_built_attributes
 from coengage.retrieval.engine import Candidates, Engine
 from coengage.retrieval.explanation import read_explanation, request_explanation
-from coengage.retrieval.neighbors import find_similar_items
 from coengage.retrieval.replies import answer_message
-from coengage.retrieval.requests import DEFAULT_COUNT, Envelope, Neighbors, Request
+from coengage.retrieval.requests import DEFAULT_COUNT, Envelope, Neighbors, Request, create_similar_request
 from coengage.retrieval.shard import Shard
 from coengage.retrieval.similar_users import SimilarUsersRead, read_user_ids
 
@@ -106,8 +107,11 @@ class LocalEngine:
             return read_explanation(self._answer_messages(request_explanation(self._front, request)), _ENVELOPE)
 
     def find_similar_items(self, item_id: bytes, count: int = DEFAULT_COUNT, **options: Any) -> Neighbors:
+        request = create_similar_request(item_id, count=count, **options)
         with self._lock:
-            return find_similar_items(self._front.shard, item_id, count, **options)
+            (body,) = self._front.collect_responses(self._front.group_valid_requests([request]), {}, _ENVELOPE).bodies
+        result = msgspec.json.decode(body, type=SimilarItems)
+        return Neighbors(result.items, result.scores)
 
     def find_similar_users(self, user_id: bytes, count: int) -> Neighbors:
         read = SimilarUsersRead(self._front.shard, user_id, count)

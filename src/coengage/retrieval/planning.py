@@ -62,6 +62,7 @@ def open_batch(context: Context, batch: Batch, message: Bytes) -> None:
         size, user_id_size = measure_ids(data, 1 + listed_count), copy_id(user_ids, data)
         request.listed_ids, request.listed_keys = data[user_id_size:], listed_keys[:listed_count]
         request.listed_seed_count, request.is_binary = seed_count, request.options.is_binary
+        request.is_similar = request.options.is_similar and seed_count == 1 and request.options.sources == U2I2I
         data, user_ids, listed_keys = data[size:], user_ids[user_id_size:], listed_keys[listed_count:]
         request.filter, data = _split_terms(data, lengths[2])
         request.exclude_filter, data = _split_terms(data, lengths[3] + lengths[4])  # With the scenario's.

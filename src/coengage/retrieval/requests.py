@@ -1,7 +1,7 @@
 """Requests and results of the engine."""
 
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from coengage.core.errors import InvalidInputError
 from coengage.events.attributes import MAX_NAME_BYTES
@@ -56,6 +56,7 @@ class Request(NamedTuple):
     u2u2i_weight: float = 1.0
     fallback_weight: float = 1.0
     is_binary: bool = False  # The format of the response.
+    is_similar: bool = False  # See `create_similar_request`.
 
     def list_terms(self) -> tuple[Sequence[bytes], Sequence[bytes], Sequence[bytes]]:
         """Return the included values, the excluded values and the limits."""
@@ -69,6 +70,12 @@ class Request(NamedTuple):
         check_range("length of exclude_items", len(self.exclude_items), 0, MAX_EXCLUDE_ITEMS)
         for item_id in (*self.seed_items, *self.exclude_items):
             check_range("byte length of an ID in seed_items or exclude_items", len(item_id), 1, MAX_ID_BYTES)
+
+
+def create_similar_request(item_id: bytes, **fields: Any) -> Request:
+    """Return the request for an item's similar items. Of `fields`, the count, the terms and the format apply."""
+    check_range("byte length of item_id", len(item_id), 1, MAX_ID_BYTES)
+    return Request(**fields)._replace(seed_items=(item_id,), sources=U2I2I, is_similar=True)
 
 
 class Envelope(NamedTuple):

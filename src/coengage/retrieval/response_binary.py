@@ -18,6 +18,7 @@ from coengage.retrieval.response_parts import (
     write_bytes,
 )
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
+from coengage.retrieval.similar_items import DIGIT_BITS, POWERS_OF_TEN
 
 
 class _Header(Struct):
@@ -52,12 +53,16 @@ def write_binary_body(
 ) -> Bytes:
     values, count, header = request.result_values, request.result_count, _view_header(target, 0)
     rest = write_bytes(target, get_fragment(writer.fragments, BINARY_START))
-    scores, sources = _as_float64(rest), rest[8 * count :]
-    for row in range(count):
-        scores[row] = (values[row] >> SOURCE_BIT_COUNT) / 1e6
-    for row in range(count):
-        sources[row] = values[row] & ALL_SOURCES
-    rest = _write_ids(sources[count:], context, batch, request.result_keys[:count], writer.ids)
-    header.flags |= SOURCES_FLAG | DEGRADED_FLAG * request.is_degraded
+    scores, rest = _as_float64(rest), rest[8 * count :]
+    if request.is_similar:
+        for row in range(count):
+            scores[row] = (values[row] & (1 << DIGIT_BITS) - 1) / POWERS_OF_TEN[values[row] >> DIGIT_BITS]
+    else:
+        for row in range(count):
+            scores[row], rest[row] = (values[row] >> SOURCE_BIT_COUNT) / 1e6, values[row] & ALL_SOURCES
+        rest = rest[count:]
+        header.flags |= SOURCES_FLAG
+    rest = _write_ids(rest, context, batch, request.result_keys[:count], writer.ids)
+    header.flags |= DEGRADED_FLAG * request.is_degraded
     header.count, header.size = count, len(target) - len(rest)
     return rest

@@ -32,6 +32,7 @@ from coengage.retrieval.response_parts import (
     write_bytes,
 )
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
+from coengage.retrieval.similar_items import DIGIT_BITS, POWERS_OF_TEN
 
 
 def _pack(text: str) -> int:
@@ -42,6 +43,8 @@ _SCORE_SIZE, _store_scores = 9, define_record_store(b",0.000000", (3, 3, 3, 0, 1
 _ITEM_START, _ESCAPE_START = _pack(',"'), _pack("\\u00")
 _QUOTE, _OPEN_BRACKET = b'"['
 _HEX_DIGITS = np.array([_pack(f"{number:02x}") for number in range(128)])
+_LEADING_DIGITS = _pack(",0.000")
+_EXPONENT_TEXTS = np.array([_pack(f"e{3 - exponent:+03}") for exponent in range(len(POWERS_OF_TEN))], np.uint32)
 _SOURCE_TEXTS = np.array([_pack(f",{mask}") for mask in range(ALL_SOURCES + 1)], np.uint32)
 _SOURCE_SIZES = np.array([len(f",{mask}") for mask in range(ALL_SOURCES + 1)])
 
@@ -92,6 +95,17 @@ def _write_scores(target: Bytes, values: Array[Int32], count: int) -> Bytes:
 
 
 @compile_inline
+def _write_similarities(target: Bytes, values: Array[Int32], count: int) -> Bytes:
+    """Write each value of similar_items.py like `,1.234e-05`."""
+    for row in range(count):
+        first_digit, other_digits = divmod(values[row] & (1 << DIGIT_BITS) - 1, 1000)
+        as_int64(target)[0] = _LEADING_DIGITS + (first_digit << 8) + (_split_digits(other_digits) << 24)
+        as_uint32(target[6:])[0] = _EXPONENT_TEXTS[values[row] >> DIGIT_BITS]
+        target = target[10:]
+    return target
+
+
+@compile_inline
 def _write_sources(target: Bytes, values: Array[Int32], count: int) -> Bytes:
     for row in range(count):
         mask = values[row] & ALL_SOURCES
@@ -120,5 +134,8 @@ def write_json_body(
     start = _open_array(target, get_fragment(fragments, DEGRADED_JSON_START if request.is_degraded else JSON_START))
     end = _write_ids(start, context, batch, request.result_keys[:count], writer.ids)
     start = _open_array(_close_array(start, end), get_fragment(fragments, SCORES_KEY))
+    if request.is_similar:
+        end = _close_array(start, _write_similarities(start, values, count))
+        return write_bytes(end, get_fragment(fragments, JSON_END))
     start = _open_array(_close_array(start, _write_scores(start, values, count)), get_fragment(fragments, SOURCES_KEY))
     return write_bytes(_close_array(start, _write_sources(start, values, count)), get_fragment(fragments, JSON_END))

@@ -38,6 +38,7 @@ def read_results(batch: Batch, request_count: int, reply: Bytes) -> None:
         request = batch.requests[row]
         request.result_count = min(words[row] % _BINARY_FLAG, MAX_COUNT)
         request.is_degraded, request.is_binary = words[row] & _DEGRADED_FLAG != 0, words[row] & _BINARY_FLAG != 0
+        request.is_similar = False  # Similar items need no user, so no other server ranks them.
         total_count += request.result_count
     if 4 * (request_count + 2 * total_count) + ROW_PADDING > len(reply):
         raise ValueError("a reply is truncated")

@@ -31,6 +31,7 @@ class RequestOptions(Struct):
     u2u2i_weight: Float32
     fallback_weight: Float32
     is_binary: bool
+    is_similar: bool
 
 
 class PackedIds(Struct):

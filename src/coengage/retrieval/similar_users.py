@@ -7,22 +7,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.core.rows import Buffer, Rows
+from coengage.events.schema import MAX_ID_BYTES
 from coengage.index.formats import NO_INDEX, USER_IDS, USER_LISTS
 from coengage.retrieval.messages import FIND_SIMILAR_USERS, READ_USER_IDS, encode_message
-from coengage.retrieval.neighbors import check_neighbor_request, round_scores
-from coengage.retrieval.requests import MAX_COUNT, Neighbors
+from coengage.retrieval.requests import MAX_COUNT, Neighbors, check_range
 from coengage.retrieval.shard import Shard, read_bits
 
 
 def find_neighbor_indexes(shard: Shard, user_id: bytes) -> tuple[list[int], list[float]]:
     """Return the neighbors of a user of this shard, and their scores. An unknown or deleted user has none."""
-    check_neighbor_request(user_id, MAX_COUNT)
+    check_range("byte length of user_id", len(user_id), 1, MAX_ID_BYTES)
     index = shard.find_nodes(USER_IDS, Rows.from_buffers([user_id]))["index"]
     if index[0] == NO_INDEX or read_bits(shard.live.deleted_users.values, index)[0]:
         return [], []
     ((indexes, weights, _),) = shard.read_lists(USER_LISTS, index)
     # Coarse levels can round a later weight above an earlier one.
-    return indexes.tolist(), round_scores(np.minimum.accumulate(weights))
+    return indexes.tolist(), [float(f"{weight:.4g}") for weight in np.minimum.accumulate(weights).tolist()]
 
 
 def read_user_ids(shard: Shard, indexes: NDArray[np.uint32]) -> list[str]:
@@ -38,7 +38,8 @@ class SimilarUsersRead:
     """The three steps of one read. The first two return messages by shard, whose replies the next step takes."""
 
     def __init__(self, shard: Shard, user_id: bytes, count: int) -> None:
-        check_neighbor_request(user_id, count)
+        check_range("byte length of user_id", len(user_id), 1, MAX_ID_BYTES)
+        check_range("count", count, 1, MAX_COUNT)
         self._shard, self._user_id, self._count = shard, user_id, count
 
     def request_indexes(self) -> dict[int, bytes]:

@@ -28,7 +28,6 @@ from coengage.live.user_updates import apply_user_events
 from coengage.live.users import write_ring_ends
 from coengage.live.word_tables import load_groups, load_words, replace_groups, shift_times, store_words
 from coengage.live.writer import set_items_hidden
-from coengage.retrieval.attributes.matching import select_matching_rows
 from coengage.retrieval.attributes.updates import apply_attribute_rows, load_built_names, load_registered_items
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.completeness import lacks_records_for_terms
@@ -48,7 +47,7 @@ KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (
     (apply_user_events, delete_users, set_items_hidden, write_new_ids, intern_new_ids),
     (add_pool_entries, remove_pool_entries, add_queue_entries, remove_queue_entries, take_changes, *_WORD_KERNELS),
     (load_item_counts, add_counts, subtract_counts, merge_own_rows, store_parts, *_REMOVAL_KERNELS),
-    (apply_attribute_rows, load_built_names, load_registered_items, select_matching_rows, lacks_records_for_terms),
+    (apply_attribute_rows, load_built_names, load_registered_items, lacks_records_for_terms),
 )
 
 

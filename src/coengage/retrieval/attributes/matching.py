@@ -6,35 +6,26 @@ To accept an item, all cells must belong to one state.
 
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
-from coengage.core.rows import Rows
 from coengage.index.attributes.cells import MAX_DISTINCT_VALUES, SET_PADDING, UNKNOWN_CELL, intersects_set
-from coengage.index.encoded_ids import COPY_SIZE, encode_ids
 from coengage.index.formats import NO_INDEX
 from coengage.jit.arrays import order_memory, prefetch_element
-from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline, to_int64
+from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.lane_gather import gather_lanes
-from coengage.jit.types import Array, Bytes, Int32, UInt8, UInt32
+from coengage.jit.types import Array, Int32, UInt32
 from coengage.jit.vectors import LANE_COUNT, count_lanes, fill_lanes, find_first_lane, load_vector, replace_lanes
 from coengage.live.items import LiveItems, is_bit_set
 from coengage.retrieval.attributes.conditions import (
     Conditions,
     ValueSet,
     add_code,
-    are_conditions_current,
     contains_code,
-    create_conditions,
     get_bitmap,
     get_filtered_attributes,
-    resolve_conditions,
 )
 from coengage.retrieval.attributes.popular_items import get_popular_words
 from coengage.retrieval.attributes.store import (
     PLANE_COUNT,
-    Attributes,
     get_set,
     get_value_code,
     list_values,
@@ -42,9 +33,7 @@ from coengage.retrieval.attributes.store import (
     read_cells,
     select_first_lanes,
 )
-from coengage.retrieval.requests import MAX_COUNT, Request
 
-_OUTDATED = -1
 _MAX_COMPARED_WORDS = 8  # Selecting among more takes longer than a gather.
 
 
@@ -235,26 +224,3 @@ def admit_entries(conditions: Conditions, keys: Array[UInt32], values: Array[Int
         keys[count], values[count] = keys[row], values[row]
         count += admit_item(conditions, keys[row])
     return count
-
-
-@compile_entry
-def select_matching_rows(
-    conditions: Conditions, included: Bytes, excluded: Bytes, limits: Bytes, keys: Array[UInt32], rows: Array[Int32]
-) -> int:
-    """Move the `rows` of the permitted `keys` to the front, and count them. Both have LANE_COUNT spare elements."""
-    resolve_conditions(conditions, included, excluded, limits)
-    length = 0 if conditions.matches_nothing else len(keys) - LANE_COUNT
-    count, _ = filter_entries(conditions, keys, rows, length, to_int64(0))
-    count = admit_entries(conditions, keys[:count], rows, to_int64(MAX_COUNT))
-    return count if are_conditions_current(conditions, excluded) else _OUTDATED
-
-
-def find_permitted_rows(attributes: Attributes, request: Request, keys: NDArray[np.uint32]) -> NDArray[np.int32]:
-    """Return the indexes of the ranked `keys` that the request's filters and limits permit."""
-    rows = np.arange(len(keys) + LANE_COUNT, dtype=np.int32)
-    if not any(lists := request.list_terms()):
-        return rows[: len(keys)]
-    included, excluded, limits = (Bytes(UInt8, encode_ids(Rows.from_buffers(terms))[:-COPY_SIZE]) for terms in lists)
-    conditions, padded_keys = create_conditions(attributes), Array[int](UInt32, np.pad(keys, (0, LANE_COUNT)))
-    count = select_matching_rows(conditions, included, excluded, limits, padded_keys, Array(Int32, rows))
-    return find_permitted_rows(attributes, request, keys) if count == _OUTDATED else rows[:count]

@@ -8,9 +8,9 @@ from msgspec.structs import astuple
 
 from coengage.core.binary_results import BINARY_MEDIA_TYPE, encode_result
 from coengage.core.errors import InvalidInputError
-from coengage.core.results import MAX_BATCH_USERS, Recommendations, SimilarItems, SimilarUsers
+from coengage.core.results import MAX_BATCH_USERS, Recommendations, SimilarUsers
 from coengage.retrieval.options import NodeId, encode_id
-from coengage.retrieval.requests import Request
+from coengage.retrieval.requests import Request, create_similar_request
 from coengage.roles.server.http.parameters import (
     RecommendationBody,
     RecommendationParameters,
@@ -70,29 +70,22 @@ async def recommend_batch(retriever: Retriever, body: BatchBody, is_binary: bool
     return Content(chunks)
 
 
-def _encode_neighbors(result: SimilarItems | SimilarUsers, is_binary: bool) -> object:
-    return Content([encode_result(*astuple(result))], BINARY_MEDIA_TYPE) if is_binary else result
-
-
-async def get_similar_items(retriever: Retriever, query: SimilarItemsQuery, is_binary: bool) -> object:
+def get_similar_items(retriever: Retriever, query: SimilarItemsQuery, is_binary: bool) -> tuple[Request, int | None]:
     """Return an item's PageRank neighbors. An unknown item has none."""
-    return await query_similar_items(retriever, query, is_binary)
+    return query_similar_items(retriever, query, is_binary)
 
 
-async def query_similar_items(retriever: Retriever, body: SimilarItemsBody, is_binary: bool) -> object:
+def query_similar_items(retriever: Retriever, body: SimilarItemsBody, is_binary: bool) -> tuple[Request, int | None]:
     """Return an item's PageRank neighbors, for parameters in a JSON body."""
     item_id, fields = encode_id(body.item_id, "item_id"), body.create_fields(retriever.scenarios)
-    snapshot = await retriever.confirm_snapshot(body.min_version)
-    return _encode_neighbors(SimilarItems(**await snapshot.find_similar("items", item_id, **fields)), is_binary)
+    return create_similar_request(item_id, is_binary=is_binary, **fields), body.min_version
 
 
-async def get_similar_users(retriever: Retriever, query: SimilarUsersQuery, is_binary: bool) -> object:
+async def get_similar_users(retriever: Retriever, query: SimilarUsersQuery, is_binary: bool) -> SimilarUsers | Content:
     """Return a user's PageRank neighbors. An unknown user has none."""
     user_id = encode_id(query.user_id, "user_id")
-    snapshot = await retriever.confirm_snapshot(query.min_version)
-    return _encode_neighbors(
-        SimilarUsers(**await snapshot.find_similar("users", user_id, count=query.count)), is_binary
-    )
+    result = await (await retriever.confirm_snapshot(query.min_version)).find_similar_users(user_id, query.count)
+    return Content([encode_result(*astuple(result))], BINARY_MEDIA_TYPE) if is_binary else result
 
 
 async def _explain(retriever: Retriever, request: Request, min_version: int | None) -> Explanation:

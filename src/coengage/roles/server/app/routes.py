@@ -37,10 +37,8 @@ ROUTES = (
         response_limit=retrieval.MAX_BATCH_RESPONSE_BYTES,
         response_types={JSON_MEDIA_TYPE: RecommendationBatch},
     ),
-    Route("GET", "/v1/similar-items", READ, retrieval.get_similar_items, "read", concurrency=64, response_types=_ITEMS),
-    Route(
-        "POST", "/v1/similar-items", READ, retrieval.query_similar_items, "read", concurrency=64, response_types=_ITEMS
-    ),
+    Route("GET", "/v1/similar-items", READ, retrieval.get_similar_items, "batcher", response_types=_ITEMS),
+    Route("POST", "/v1/similar-items", READ, retrieval.query_similar_items, "batcher", response_types=_ITEMS),
     Route("GET", "/v1/similar-users", READ, retrieval.get_similar_users, "read", concurrency=64, response_types=_USERS),
     Route("GET", "/v1/explain", READ, retrieval.explain_recommendations, "read", concurrency=4),
     Route("POST", "/v1/explain", READ, retrieval.explain_query, "read", concurrency=4),

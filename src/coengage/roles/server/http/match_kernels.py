@@ -3,16 +3,18 @@
 See journal/decisions/requests/request-path.md.
 """
 
-from coengage.jit.arrays import as_int64, copy_elements
+from coengage.jit.arrays import as_int64, as_uint16, copy_elements
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, Struct
 from coengage.retrieval.requests import MAX_COUNT, MAX_EXCLUDE_ITEMS, MAX_SEED_ITEMS
 from coengage.retrieval.routing import LIST_NAMES, OPTIONS_SIZE, USER_ID_OFFSET, as_spans, view_options, view_packed_ids
+from coengage.roles.server.http.header_kernels import measure_unread_headers
 from coengage.roles.server.http.parser import MAX_REQUEST_ID_BYTES
 from coengage.roles.server.http.request_pattern import MARKER_COUNT, MAX_HEAD_BYTES, Marker
 from coengage.roles.server.http.request_queue import RECORD_SIZE, REPLY_OFFSET, QueueMemory, view_reply
 from coengage.roles.server.http.term_kernels import decode_json_terms, decode_query_terms
 from coengage.roles.server.http.value_kernels import (
+    ID_HEADER_SIZE,
     decode_id_list,
     decode_json_id,
     decode_query_id,
@@ -27,6 +29,7 @@ _SEED_ITEMS, _EXCLUDE_ITEMS, _MAX_PER_VALUE = map(LIST_NAMES.index, ("seed_items
 
 class Form(Struct):
     pattern: Bytes
+    read_header_hashes: Array[int]
     prototype: Bytes  # A queue record without IDs, from which those of the matching requests are copied.
 
 
@@ -85,26 +88,28 @@ def _decode_value(marker: int, text: Bytes, record: Bytes, queue: QueueMemory) -
         size, count = parse_number(text)
         view_options(record, 0).count = count
         return size * (1 <= count <= MAX_COUNT)
-    if marker == Marker.HEADER_VALUE:
-        size = measure_header_value(text)
-    elif marker == Marker.REQUEST_ID:
+    if marker == Marker.REQUEST_ID:
         size = measure_header_value(text)
         if not 0 < size <= MAX_REQUEST_ID_BYTES or text[0] == _SPACE:
             return 0
         copy_elements(free_bytes, text, size)
         view_reply(record, REPLY_OFFSET).request_id = _take_id_bytes(queue, size)
     else:
-        is_query = marker == Marker.QUERY_USER_ID
-        size, length = decode_query_id(text, free_bytes) if is_query else decode_json_id(text, free_bytes)
-        ids.user_id_length = length if size else 0
-        copy_elements(record[USER_ID_OFFSET:], free_bytes, ids.user_id_length)
+        node_id = free_bytes[ID_HEADER_SIZE:]
+        size, length = decode_query_id(text, node_id) if marker == Marker.QUERY_ID else decode_json_id(text, node_id)
+        if view_options(record, 0).is_similar:
+            as_uint16(free_bytes)[0] = length
+            ids.seed_items = _take_id_bytes(queue, ID_HEADER_SIZE + length)
+        else:
+            ids.user_id_length = length if size else 0
+            copy_elements(record[USER_ID_OFFSET:], node_id, ids.user_id_length)
     return size
 
 
 @compile_helper
-def _match_request(pattern: Bytes, data: Bytes, record: Bytes, queue: QueueMemory) -> int:
-    """Return the size of the first request in `data`, or 0 if it is incomplete or differs from `pattern`."""
-    start, end = 0, min(len(data), MAX_HEAD_BYTES)
+def _match_request(form: Form, data: Bytes, record: Bytes, queue: QueueMemory) -> int:
+    """Return the size of the first request in `data`, or 0 if it is incomplete or differs from `form`."""
+    pattern, start, end = form.pattern, 0, min(len(data), MAX_HEAD_BYTES)
     content_length, has_body = 0, False
     while len(pattern):
         text = data[start:end]
@@ -116,6 +121,9 @@ def _match_request(pattern: Bytes, data: Bytes, record: Bytes, queue: QueueMemor
             if start + content_length > len(data):
                 return 0
             end, has_body = start + content_length, True
+            continue
+        if expected == Marker.UNREAD_HEADERS:
+            start += measure_unread_headers(text, form.read_header_hashes)
             continue
         if expected >= MARKER_COUNT:
             size = int(len(text) > 0 and text[0] == expected)
@@ -140,7 +148,7 @@ def match_requests(client: Client, data: Bytes, queue: QueueMemory, arrival_time
         record, id_size, size = queue.records[RECORD_SIZE * queue.end_row :], queue.id_size, 0
         for index in range(len(forms)):
             copy_elements(record, forms[index].prototype, RECORD_SIZE)
-            size = _match_request(forms[index].pattern, data[start:], record, queue)
+            size = _match_request(forms[index], data[start:], record, queue)
             if size != 0:
                 break
             queue.id_size = id_size

@@ -13,13 +13,14 @@ from coengage.roles.server.http.parser import MAX_URL_BYTES, HttpRequest
 class Marker(IntEnum):
     """The bytes of a pattern that stand for a value. HTTP and JSON forbid them, so a valid request has none."""
 
-    QUERY_USER_ID = 0
-    JSON_USER_ID = 1
+    # The ID of the user, or of the item whose similar items are requested.
+    QUERY_ID = 0
+    JSON_ID = 1
     # A digit with the index in LIST_NAMES follows these two. In a query, so does the text between two elements.
     JSON_LIST = 2
     QUERY_LIST = 3
     COUNT = 4
-    HEADER_VALUE = 5
+    UNREAD_HEADERS = 5  # Any number of header lines whose names are not among `list_read_headers`.
     REQUEST_ID = 6
     CONTENT_LENGTH = 7
     BODY_START = 8
@@ -31,30 +32,37 @@ MAX_HEAD_BYTES = MAX_URL_BYTES  # A whole head of this size is within every limi
 MIN_REQUEST_BYTES = len(b"GET /?user_id=a HTTP/1.1\r\n\r\n")
 
 _TERM_LISTS = "filter", "exclude_filter", "max_per_value"
-_QUERY_MARKERS = {b"user_id": bytes([Marker.QUERY_USER_ID]), b"count": bytes([Marker.COUNT])} | {
+_QUERY_MARKERS = dict.fromkeys((b"user_id", b"item_id"), bytes([Marker.QUERY_ID])) | {b"count": bytes([Marker.COUNT])}
+_QUERY_MARKERS |= {
     name.encode(): b"%c%d&%b=" % (Marker.QUERY_LIST, LIST_NAMES.index(name), name.encode()) for name in _TERM_LISTS
 }
-_BODY_MARKERS = {"user_id": bytes([Marker.JSON_USER_ID]), "count": bytes([Marker.COUNT])} | {
+_BODY_MARKERS = dict.fromkeys(("user_id", "item_id"), bytes([Marker.JSON_ID])) | {"count": bytes([Marker.COUNT])}
+_BODY_MARKERS |= {
     name: b"%c%d" % (Marker.JSON_LIST, LIST_NAMES.index(name)) for name in ("seed_items", "exclude_items", *_TERM_LISTS)
 }
-# The headers of a recommendation request that the parser or the server reads. All others may vary between requests.
-_READ_HEADERS = {b"accept", b"connection", b"content-length", b"proxy-connection", b"upgrade"}
-_VARIABLE_VALUE_PATTERN = re.compile(rb"[ -~]+")
+_FRAMING_HEADERS = b"transfer-encoding", b"content-encoding", b"expect"
+_READ_HEADERS = b"accept", b"connection", b"content-length", b"proxy-connection", b"upgrade", b"x-request-id"
 
 
 def has_plain_framing(request: HttpRequest) -> bool:
-    return request.keep_alive and not request.headers.keys() & {b"transfer-encoding", b"content-encoding", b"expect"}
+    return request.keep_alive and request.headers.keys().isdisjoint(_FRAMING_HEADERS)
+
+
+def list_read_headers(request: HttpRequest) -> tuple[bytes, ...]:
+    """Return the lowercase names of the headers that the parser or the server would read in a request like this."""
+    return *_FRAMING_HEADERS, *_READ_HEADERS, *request.access_headers
 
 
 def mark_head(request: HttpRequest, target: bytes) -> bytes:
-    lines = [b"%b %b HTTP/1.1" % (request.method.encode(), target)]
+    lines, read_names = [b"%b %b HTTP/1.1\r\n" % (request.method.encode(), target)], list_read_headers(request)
     for name, value in request.header_lines:
-        lines.append(b"%b: %b" % (name, _mark_header_value(request, name.lower(), value)))
-    return b"\r\n".join([*lines, b"", b""])
+        if name.lower() in read_names:
+            lines.append(b"%b: %b\r\n" % (name, _mark_header_value(request, name.lower(), value)))
+    return bytes([Marker.UNREAD_HEADERS]).join([*lines, b"\r\n"])
 
 
 def create_pattern(request: HttpRequest) -> bytes | None:
-    """Return the pattern of a valid recommendation request, or None if only Python can parse it."""
+    """Return the pattern of a valid request to the batcher, or None if only Python can parse it."""
     if not has_plain_framing(request):
         return None
     target, body = request.path.encode(), b""
@@ -96,7 +104,4 @@ def _mark_body(body: bytes) -> bytes:
 def _mark_header_value(request: HttpRequest, name: bytes, value: bytes) -> bytes:
     if request.body and name == b"content-length":
         return bytes([Marker.CONTENT_LENGTH])
-    if name == b"x-request-id":
-        return bytes([Marker.REQUEST_ID])
-    is_read = name in _READ_HEADERS or name in request.access_headers
-    return value if is_read or not _VARIABLE_VALUE_PATTERN.fullmatch(value) else bytes([Marker.HEADER_VALUE])
+    return bytes([Marker.REQUEST_ID]) if name == b"x-request-id" else value

@@ -6,9 +6,10 @@ from typing import NamedTuple
 from coengage.jit.types import Array, Bytes, UInt8
 from coengage.retrieval.requests import Request
 from coengage.retrieval.routing import LIST_NAMES
+from coengage.roles.server.http.header_kernels import hash_header_names
 from coengage.roles.server.http.match_kernels import Form, Template
 from coengage.roles.server.http.parser import HttpRequest
-from coengage.roles.server.http.request_pattern import create_pattern, has_list_marker
+from coengage.roles.server.http.request_pattern import create_pattern, has_list_marker, list_read_headers
 from coengage.roles.server.http.request_queue import Batch, create_batch
 
 _MAX_FORM_COUNT = 12
@@ -16,6 +17,7 @@ _MAX_FORM_COUNT = 12
 
 class RequestForm(NamedTuple):
     pattern: bytes
+    read_headers: tuple[bytes, ...]
     options: Request  # The fields that `pattern` has no marker for.
     min_version: int | None
 
@@ -27,7 +29,8 @@ def add_form(
     if not (pattern := create_pattern(http_request)):
         return ()
     lists = {name: () if has_list_marker(pattern, name) else getattr(request, name) for name in LIST_NAMES}
-    form = RequestForm(pattern, request._replace(user_id=b"", **lists), min_version)  # type: ignore[arg-type]
+    options = request._replace(user_id=b"", **lists | {"seed_items": ()})  # type: ignore[arg-type]
+    form = RequestForm(pattern, list_read_headers(http_request), options, min_version)
     return (form, *(other for other in forms if other.pattern != pattern))[:_MAX_FORM_COUNT]
 
 
@@ -46,5 +49,12 @@ def _create_prototype(form: RequestForm) -> Bytes:
 
 @functools.lru_cache(256)  # Connections share their templates, which then stay in the CPU's cache.
 def get_template(forms: tuple[RequestForm, ...]) -> Template:
-    structs = [Form(pattern=Array(UInt8, form.pattern), prototype=_create_prototype(form)) for form in forms]
+    structs = [
+        Form(
+            pattern=Array(UInt8, form.pattern),
+            read_header_hashes=hash_header_names(form.read_headers),
+            prototype=_create_prototype(form),
+        )
+        for form in forms
+    ]
     return Template(forms=Array.from_structs(Form, structs))

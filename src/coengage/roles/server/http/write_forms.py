@@ -6,14 +6,20 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any, NamedTuple, TypeAlias
 
+from coengage.roles.server.http.header_kernels import NAME_CHARACTERS
 from coengage.roles.server.http.parser import MAX_REQUEST_ID_BYTES, HttpRequest
-from coengage.roles.server.http.request_pattern import MAX_HEAD_BYTES, Marker, has_plain_framing, mark_head
+from coengage.roles.server.http.request_pattern import (
+    MAX_HEAD_BYTES,
+    Marker,
+    has_plain_framing,
+    list_read_headers,
+    mark_head,
+)
 
 WriteHandler: TypeAlias = Callable[[HttpRequest, Any, int], None]  # Like `RequestHandler.handle_request`.
 
 MAX_BUFFERED_BYTES = 32 << 10  # A larger body may have waited for space in the socket's receive buffer.
 _MARKER_PATTERNS = {
-    Marker.HEADER_VALUE: rb"[ -~]+",
     Marker.REQUEST_ID: rb"(?P<request_id>[!-~][ -~]{0,%d})" % (MAX_REQUEST_ID_BYTES - 1),
     Marker.CONTENT_LENGTH: rb"(?P<size>[1-9][0-9]{0,4})",
 }
@@ -36,8 +42,9 @@ class WriteForm(NamedTuple):
 
 
 @functools.lru_cache(256)
-def _compile_pattern(marked_head: bytes) -> re.Pattern[bytes]:
-    pattern = re.escape(marked_head)
+def _compile_pattern(marked_head: bytes, read_headers: tuple[bytes, ...]) -> re.Pattern[bytes]:
+    unread_lines = rb"(?:(?!(?i:%b):)[%b]++:[\t -~]*+\r\n)*+" % (b"|".join(read_headers), re.escape(NAME_CHARACTERS))
+    pattern = re.escape(marked_head).replace(bytes([Marker.UNREAD_HEADERS]), unread_lines)
     for marker, replacement in _MARKER_PATTERNS.items():
         pattern = pattern.replace(bytes([marker]), replacement)
     return re.compile(pattern)
@@ -48,4 +55,6 @@ def create_write_form(request: HttpRequest, handle_request: WriteHandler) -> Wri
     if not (request.body and has_plain_framing(request)) or len(request.headers) < len(request.header_lines):
         return None
     head = mark_head(request, request.path.encode("latin-1") + (request.query and b"?" + request.query))
-    return WriteForm(_compile_pattern(head), replace(request, body=bytearray()), handle_request)
+    return WriteForm(
+        _compile_pattern(head, list_read_headers(request)), replace(request, body=bytearray()), handle_request
+    )

@@ -2,16 +2,16 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import Any, Literal
+from typing import Any
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
+from coengage.core.results import SimilarUsers
 from coengage.core.rows import Buffer
 from coengage.retrieval.engine import RequestGroup
 from coengage.retrieval.explanation import read_explanation, request_explanation
 from coengage.retrieval.messages import PROBE_MESSAGE
-from coengage.retrieval.neighbors import find_similar_items
 from coengage.retrieval.options import parse_scenarios
 from coengage.retrieval.requests import Envelope, Request, Responses
 from coengage.retrieval.similar_users import SimilarUsersRead
@@ -116,19 +116,12 @@ class ServingSnapshot:
         replies = await self._read_shards(request_explanation(self.loaded.engine, request))
         return read_explanation(replies, self._create_envelope())
 
-    async def find_similar(
-        self, namespace: Literal["items", "users"], node_id: bytes, **options: Any
-    ) -> dict[str, Any]:
-        if namespace == "items":
-            ids, scores = find_similar_items(self.loaded.local_shard, node_id, **options)
-        else:
-            read = SimilarUsersRead(self.loaded.local_shard, node_id, **options)
-            id_messages = read.request_ids(await self._read_shards(read.request_indexes()))
-            ids, scores = read.collect_neighbors(await self._read_shards(id_messages))
+    async def find_similar_users(self, user_id: bytes, count: int) -> SimilarUsers:
+        read = SimilarUsersRead(self.loaded.local_shard, user_id, count)
+        id_messages = read.request_ids(await self._read_shards(read.request_indexes()))
+        neighbors = read.collect_neighbors(await self._read_shards(id_messages))
         # Similar users depend only on the graph and on deletions, which are never dropped.
-        is_degraded = self.is_degraded(Request(**options)) if namespace == "items" else self._is_lagging
-        flags = {"stale": self.check_staleness(), "pool_degraded": is_degraded}
-        return {"version": self.state.version, **flags, namespace: ids, "scores": scores}
+        return SimilarUsers(self.state.version, self.check_staleness(), self._is_lagging, *neighbors)
 
     async def probe_other_shards(self) -> None:
         """Raise UnavailableError unless a replica of each other shard answers from this version."""
