@@ -15,9 +15,8 @@ untuned=(--set ranking.tune=false --set ranking.item_queue_weight=0)
 run_module benchmarks.serving "${untuned[@]}" --rate 160000
 run_module benchmarks.serving "${untuned[@]}" --rate 160000 --shards 1 --processes 8
 run_module benchmarks.serving "${untuned[@]}" --rate 160000 --shards 16
-run_module benchmarks.request_styles --directory "$directory/styles"
-run_module benchmarks.request_styles --directory "$directory/styles" --tls --style get --style get
-run_module benchmarks.client
+run_module benchmarks.read_routes --directory "$directory/routes"
+run_module benchmarks.read_routes --directory "$directory/routes" --tls --nodes 2000000 --case "20 similar items"
 run_module benchmarks.ingest --seconds 20
 run_module journal.experiments.ingest_encoding
 run_module benchmarks.trend_latency --nodes 100000

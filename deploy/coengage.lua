@@ -1,4 +1,4 @@
--- The hash slot of a user ID, for haproxy.cfg. docs/api.md defines it under "Routing by user".
+-- The hash slot of a user ID, for haproxy.cfg. docs/clients.md defines it under "Routing by user".
 core.register_converters("compute_slot", function(user_id)
     local padded_id = user_id .. string.rep("\0", 7)
     local state = (#user_id + 1) * 0x9E3779B97F4A7C15

@@ -1,0 +1,3 @@
+module coengage
+
+go 1.19
