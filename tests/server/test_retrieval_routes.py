@@ -27,7 +27,7 @@ RECOMMENDATION_TARGET = "/v1/recommendations?user_id=user-1"
 TARGETS = [
     RECOMMENDATION_TARGET,
     "/v1/similar-items?item_id=item-1",
-    "/v1/similar-users?user_id=user-1",
+    "/v1/similar-users?" + urlencode({"user_id": max(GRAPH.user_lists, key=lambda user: len(GRAPH.user_lists[user]))}),
     "/v1/explain?user_id=user-1",
 ]
 READS = [
@@ -223,7 +223,7 @@ def test_metrics_count_responses_and_latencies(server):
         return metrics.responses[400], metrics.responses[200], sum(metrics.latency_counts)
 
     invalid_count, success_count, latency_count = count_responses()
-    for target in [*TARGETS, "/v1/similar-items"]:
+    for target in [*TARGETS, "/v1/similar-users"]:
         server.send_request(target)
     assert count_responses() == (invalid_count + 1, success_count + 4, latency_count + 5)
 
