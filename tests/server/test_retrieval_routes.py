@@ -275,15 +275,15 @@ def test_connections_are_spread_evenly_and_a_killed_process_is_replaced(server):
 BINARY_HEADER = f"Accept: {BINARY_MEDIA_TYPE}"
 
 
-def check_binary_response(send_request, target, method="GET", body=b"", headers=()):
-    expected = send_request(target, method, body, headers).decode_json()
+def read_binary(send_request, target, method="GET", body=b"", headers=()):
     response = send_request(target, method, body, [*headers, BINARY_HEADER])
-    if "explain" in target:
-        assert response.headers["content-type"] == "application/json" and response.decode_json() == expected
-    else:
-        assert response.headers["content-type"] == BINARY_MEDIA_TYPE
-        expected_results = [tuple(result.values()) for result in expected.get("results", [expected])]
-        assert list(decode_results(response.body)) == expected_results and expected_results[0][3]
+    assert response.headers["content-type"] == ("application/json" if "explain" in target else BINARY_MEDIA_TYPE)
+    return list_fields(response) if "explain" in target else list(decode_results(response.body))
+
+
+def list_fields(json_response):
+    document = json_response.decode_json()
+    return [tuple(result.values()) for result in document.get("results", [document])]
 
 
 def test_binary_responses_have_the_fields_of_json_for_own_and_forwarded_users(servers):
@@ -291,7 +291,8 @@ def test_binary_responses_have_the_fields_of_json_for_own_and_forwarded_users(se
     for server in servers:
         with HttpSocket(server.port) as connection:  # A kernel matches the repeated requests of both formats.
             for read in [*READS, *user_reads] * 2:
-                check_binary_response(connection.send_request, *read)
+                expected = list_fields(connection.send_request(*read))
+                assert read_binary(connection.send_request, *read) == expected and expected[0][3]
 
 
 @pytest.mark.parametrize(
@@ -312,13 +313,16 @@ def test_accept_selects_the_format(server, accept, is_binary):
 
 @pytest.mark.parametrize("read", READS, ids=lambda read: f"{read[1]} {read[0]}")
 def test_a_lagging_server_keeps_the_format_and_binary_responses_have_the_flags(servers, read):
+    expected = list_fields(servers[1].send_request(*read))
     servers[1].set_state(pool_lag=1.1)
-    wait_until(lambda: not read_document(servers[1], read)["pool_degraded"], "the answer of a current server")
-    check_binary_response(servers[1].send_request, *read)
+    wait_until(lambda: read_binary(servers[1].send_request, *read) == expected, "the answer of a current server")
     for server in servers:
         server.set_state(pool_lag=1.1, age=6 * 3600 + 1 if server is servers[0] else 0)
-    initial_counters = servers[0].read_metrics().counters
-    check_binary_response(servers[0].send_request, *read)
-    for counter in Counter.STALE_RESPONSES, Counter.DEGRADED_RESPONSES:
-        expected = initial_counters[counter] + 2
-        wait_until(lambda: servers[0].read_metrics().counters[counter] == expected, "the counts")  # noqa: B023
+
+    def count_flags():
+        counters = servers[0].read_metrics().counters
+        return counters[Counter.STALE_RESPONSES], counters[Counter.DEGRADED_RESPONSES]
+
+    stale_count, degraded_count = count_flags()
+    assert read_binary(servers[0].send_request, *read) == [(1, True, True, *fields[3:]) for fields in expected]
+    wait_until(lambda: count_flags() == (stale_count + 1, degraded_count + 1), "the counts of both flags")
