@@ -11,10 +11,10 @@ import time
 from pathlib import Path
 
 import uvloop
+from benchmarks.request_styles import STYLES, measure_style  # Removed after 16ceb5ad.
 
 from benchmarks.reference_check import check_against_reference
 from benchmarks.request_load import sample_user_ids, sample_users
-from benchmarks.request_styles import STYLES, measure_style
 from benchmarks.serving import PEER_REQUEST_COUNT, REFERENCE_RATE_PER_SHARD, Workload, format_run, measure_serving
 from benchmarks.support.cluster_setup import measure_cpu_seconds, start_loaded_cluster
 from benchmarks.support.redis_peer_setup import copy_lists, measure_peer
