@@ -1,6 +1,6 @@
 """Swaps by halves and bursts of events beside requests, on servers that use TLS and have their own memory cgroups.
 
-It needs a writable cgroup v1. Half of the requests are routed, and half go to the least busy ready server.
+Without a writable cgroup v1, use --no-cgroups. Half of the requests are routed, and half go to the least busy ready server.
 Each phase prints one line. The memory figures are the peaks of the largest process or server.
 """
 
@@ -59,9 +59,8 @@ class Sampler:
                 memory, seconds = process.memory_info(), sum(process.cpu_times()[:2])
                 self.peak_mib[label] = max(self.peak_mib[label], memory.rss - memory.shared >> 20)
                 self.cpu_seconds.setdefault((label, process.pid), [seconds, seconds])[1] = seconds
-        self.peak_mib["cgroup"] = max(
-            self.peak_mib["cgroup"], *(group.read_used_bytes() >> 20 for group in self.cgroups)
-        )
+        for cgroup in self.cgroups:
+            self.peak_mib["cgroup"] = max(self.peak_mib["cgroup"], cgroup.read_used_bytes() >> 20)
         time.sleep(0.2)
 
     def sample_state(self, _):
@@ -80,7 +79,7 @@ class Sampler:
             cores[label] += (last - first) / seconds
         labels = "server", "ingest", "request", "storage", "cgroup"
         return {
-            "states": ", ".join(f"{second} s: {state}" for second, state in self.changes),
+            "states": ", ".join(f"{second}s {state}" for second, state in self.changes),
             "peak_mib": {label: self.peak_mib[label] for label in labels},
             "cores": {label: round(value, 1) for label, value in cores.items() if value > 0.05},
         }
@@ -90,7 +89,9 @@ def summarize_requests(load):
     windows = [window for window in load.wait_for_result().windows if window["second"] >= WARMUP_SECONDS]
     summary = summarize_windows(windows)
     seconds = {window["second"] - WARMUP_SECONDS for window in windows if summarize_windows([window])["failures"]}
-    return {name: summary[name] for name in ("correct", "failures", "p99_ms")} | {"seconds": sorted(seconds)}
+    runs = np.split(ordered := sorted(seconds), np.flatnonzero(np.diff(ordered) > 1) + 1)
+    periods = " ".join(f"{run[0]}-{run[-1] + 1}" for run in runs if len(run))
+    return {name: summary[name] for name in ("correct", "failures", "p99_ms")} | {"failure_seconds": periods}
 
 
 def measure_phase(phase, create_sampler, endpoints, population, request_rate, sender_count):
@@ -136,13 +137,13 @@ def run_phases(deployment, cgroups, population, phases, *arguments):
             measure_phase(phase, lambda: Sampler(deployment, cgroups, http), endpoints, population, *arguments)
 
 
-async def run_cluster(directory, settings, server_count, limit_mib, *arguments):
+async def run_cluster(directory, settings, server_count, limit_mib, has_cgroups, *arguments):
     hosts = {"servers": [f"127.0.0.{5 + index}" for index in range(server_count)]}
     hosts |= {"storage": [f"127.0.0.{2 + index}" for index in range(3)]}
     hosts |= dict.fromkeys(("controllers", "workers"), ("127.0.0.1",))
     with reserve_ports() as first_port, contextlib.ExitStack() as stack:
         deployment, cgroups = Deployment(directory, hosts, first_port, settings=settings), []
-        for node in deployment.get_nodes("server"):
+        for node in deployment.get_nodes("server") if has_cgroups else ():
             cgroups.append(
                 stack.enter_context(contextlib.closing(Cgroup(f"{first_port}-{node.name}", limit_mib << 20)))
             )
@@ -157,18 +158,20 @@ async def run_cluster(directory, settings, server_count, limit_mib, *arguments):
 @click.option("--shards", default=3)
 @click.option("--replicas", default=4)
 @click.option("--limit-mib", default=2048)
+@click.option("--cgroups/--no-cgroups", default=True, help="Without them, servers only declare the limit.")
 @click.option("--phase", "phases", multiple=True, default=DEFAULT_PHASES, help="EVENTS_PER_SECOND:SECONDS[:build]")
 @click.option("--request-rate", default=24_000)
 @click.option("--senders", default=2, help="Processes.")
 @click.option("--threads", default=8, help="Of the worker.")
 @click.option("--set", "lines", multiple=True, help="A line of TOML, such as serving.live_memory='1GiB'. Repeatable.")
 @click.option("--directory", type=Path, help="An empty one, which keeps the nodes' logs.")
-def main(nodes, shards, replicas, limit_mib, phases, request_rate, senders, threads, lines, directory):
+def main(nodes, shards, replicas, limit_mib, cgroups, phases, request_rate, senders, threads, lines, directory):
     defaults = f"serving.{shards=}", "serving.processes=1", f"node.{threads=}", "ranking.tune=false"
+    defaults += (f"serving.memory='{limit_mib}MiB'",)
     defaults += "build.exportable_versions=0", "build.quality_gate=false"  # The events exceed the imported ones.
     settings, population = tomllib.loads("\n".join((*defaults, *lines))), Population(nodes, user_share=0.7)
     with tempfile.TemporaryDirectory() as name:
-        arguments = shards * replicas, limit_mib, population, phases, request_rate, senders
+        arguments = shards * replicas, limit_mib, cgroups, population, phases, request_rate, senders
         asyncio.run(run_cluster(directory or Path(name), settings, *arguments))
 
 

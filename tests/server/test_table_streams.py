@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from coengage.core.clock import read_clock
 from coengage.live import frame_writer
 from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.requests import U2U2I
@@ -74,19 +75,12 @@ async def test_deletion_expires_the_cached_trending_list(cluster, has_new_source
 
 async def test_leaving_source_continues_until_the_snapshot_is_complete(cluster, monkeypatch):
     first, second, stream, receiver = await start_servers(cluster)
+    monkeypatch.setattr(table_sender, "_NEED_TIMEOUT", 3600)
     may_send, send_snapshot = asyncio.Event(), table_sender.TableSender._send_snapshot
 
-    async def send_later(sender, socket, subscriber):
-        await sender._send_until_message(Blocker(socket), subscriber)
-        await send_snapshot(sender, socket, subscriber)
-
-    class Blocker:
-        def __init__(self, socket):
-            self.send_bytes, self.data = socket.send_bytes, None
-
-        async def receive(self):
-            await may_send.wait()
-            return self
+    async def send_later(sender, subscriber):
+        await subscriber.send_frames(may_send.is_set)
+        await send_snapshot(sender, subscriber)
 
     monkeypatch.setattr(table_sender.TableSender, "_send_snapshot", send_later)
     cluster.servers.remove(first)
@@ -95,13 +89,47 @@ async def test_leaving_source_continues_until_the_snapshot_is_complete(cluster, 
         await server.apply_log([create_chunk(["seed", "new"], 2, SECOND_SHARD_USERS[:1])], 2)
     await receiver.wait_for_streams(2)
     assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]
+    sender = first.feed.exchange._sender
+    await wait_until_async(lambda: asyncio.sleep(0, sender.is_being_replaced()), "the subscriber's message")
+    handover = asyncio.create_task(first.feed.exchange.hand_over_subscribers())
+    assert not (await asyncio.wait([handover], timeout=0.3))[0]
     may_send.set()
+    await second.apply_log([], 3)
+    await handover
 
     async def has_left():
-        return not first.feed.exchange._sender.subscribers
+        return not sender.subscribers
 
     await wait_until_async(has_left, "the end of the first subscription")
     assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]
+
+
+async def test_busy_replica_paces_its_snapshot_until_the_source_is_lost(cluster, monkeypatch):
+    chunks = [create_chunk(["seed", "old"], 1, SECOND_SHARD_USERS[:1])]
+    first, second, stream, receiver = await start_servers(cluster, chunks)
+    monkeypatch.setattr(table_sender, "_PACED_BYTES_PER_SECOND", 1e-3)
+    second.feed.exchange._sender._is_busy = lambda: True
+    cluster.servers.remove(first)
+    snapshot_bytes = stream.snapshot_bytes
+    await wait_for_subscriber(second, stream, 0)
+    await wait_until_async(lambda: asyncio.sleep(0.1, stream.snapshot_bytes > snapshot_bytes), "the first section")
+    assert stream._successor and not stream._reader.has_snapshot()
+    await first.feed.close()
+    await wait_until_async(lambda: asyncio.sleep(0, stream._source and not stream._successor), "the whole snapshot")
+    assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == ["old"]
+
+
+async def test_replica_that_is_only_one_read_ahead_of_a_late_source_sends_no_snapshot(cluster):
+    _, second, stream, receiver = await start_servers(cluster)
+    await second.apply_log([], 2)
+    receiver.feed.exchange._loaded.max_lag = 1000
+    for offset, age in (2, 400), (3, 200), (4, 0):
+        await receiver.feed.apply_chunk(LogChunk(read_at=read_clock() - age, offset=offset))
+    await wait_until_async(lambda: asyncio.sleep(0.1, second.feed.exchange._sender.subscribers), "a subscriber")
+    await asyncio.sleep(0.1)
+    assert stream.applied_offset == 1 and not stream._successor
+    await second.apply_log([], 4)
+    await wait_until_async(lambda: asyncio.sleep(0, stream.applied_offset == 4), "the second replica's snapshot")
 
 
 async def test_changes_of_source_are_rate_limited(cluster, monkeypatch):
@@ -140,7 +168,7 @@ async def test_server_with_many_late_streams_changes_no_source(cluster, late_cou
     exchange._heads.append((7, 0.0))
     exchange._review_sources()
     for stream in streams:
-        stream.set_overdue_offset.assert_called_once_with(expected_offset)
+        assert [call.args[0] for call in stream.set_overdue_offset.call_args_list] == [expected_offset]
         assert not stream.may_return
 
 
@@ -197,7 +225,7 @@ async def test_paused_subscriber_does_not_retain_a_closed_sender(cluster):
         await reader.readuntil(b"\r\n\r\n")
         (subscriber,) = sender.subscribers
         subscriber.frames.append(bytes(64 << 20))  # It exceeds the buffers of a socket.
-        subscriber.has_frames.set()
+        subscriber.has_work.set()
 
         async def is_blocked():
             return subscriber.transport.get_write_buffer_size()

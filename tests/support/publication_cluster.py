@@ -53,6 +53,9 @@ class RecordingHost:
         del self.shards[version]
         self.files[version] = None  # This ends the mapping.
 
+    async def hand_over_subscribers(self, version):
+        pass
+
     async def release_live_state(self, image_path):
         pass
 

@@ -171,6 +171,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
         context.is_leaving = True
         await reconciler.leave()
         await pool.drain()
+        await host.hand_over_subscribers(serving_state.read().version)
         raise asyncio.CancelledError  # Makes the task group cancel its tasks.
 
 

@@ -1,10 +1,12 @@
 """Exchanges the changes of the shared tables with the other shards, and tracks how late they are."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Iterator
 
 from coengage.core.clock import read_clock
+from coengage.core.identity import process_membership
 from coengage.core.tasks import cancel_tasks
 from coengage.live.pool import PROTECTED_SECONDS
 from coengage.live.table_writer import TableWriter
@@ -17,6 +19,9 @@ _MAX_HEAD_COUNT = 1000
 _MAX_INLINE_ACTIVITIES = 2000  # Under 1 ms of work.
 _RETURN_INTERVAL = 10.0  # Streams take turns to return to their preferred replicas.
 _OVERDUE_SHARE = 0.35  # Of `pool_max_lag`. A stream that is this late changes its source before responses degrade.
+# Of `pool_max_lag`: how far its successor must be ahead. Under overload, all replicas are a little late in turn.
+_LEAD_SHARE = 0.3
+_HANDOVER_TIMEOUT, _HANDOVER_POLL_INTERVAL = 120.0, 0.1
 
 
 class TableExchange:
@@ -51,7 +56,7 @@ class TableExchange:
         if self._streams and (self._sender is None or self._sender_key[0] != version):
             self.pause()
             self._sender_key = version, self._loaded.shard
-            self._sender = TableSender(self._tables, self._resources.clock, self._writes)
+            self._sender = TableSender(self._tables, self._resources.clock, self._writes, self._resources.pacer.is_busy)
             self._resources.tables.senders[self._sender_key] = self._sender
 
     def resume(self, version: int) -> None:
@@ -60,6 +65,17 @@ class TableExchange:
         for task in self._stream_tasks:
             task.cancel()
         self._stream_tasks = [stream.start(version) for stream in self._streams]
+
+    async def hand_over_subscribers(self) -> None:
+        """If subscribers are changing to other replicas, stop receiving, and keep sending until they have done so."""
+        deadline = read_clock() + _HANDOVER_TIMEOUT
+        while self._sender and self._sender.is_being_replaced() and read_clock() < deadline:
+            await cancel_tasks(*self._stream_tasks)  # Otherwise leaving servers would wait for each other's snapshots.
+            process_membership.handover_time = time.monotonic()
+            await asyncio.sleep(_HANDOVER_POLL_INTERVAL)
+
+    def count_snapshot_bytes(self) -> int:
+        return sum(stream.snapshot_bytes for stream in self._streams)
 
     async def close(self) -> None:
         await cancel_tasks(*self._stream_tasks)
@@ -101,7 +117,16 @@ class TableExchange:
         late_count = sum(stream.is_behind(overdue_offset) for stream in self._streams)
         for number, stream in enumerate(self._streams):
             stream.may_return = late_count == 0 and number == int(read_clock() / _RETURN_INTERVAL) % len(self._streams)
-            stream.set_overdue_offset(overdue_offset if late_count <= max(len(self._streams) // 4, 1) else 0)
+            if late_count > max(len(self._streams) // 4, 1):
+                stream.set_overdue_offset(0)
+            else:
+                stream.set_overdue_offset(overdue_offset, self._get_successor_offset(stream))
+
+    def _get_successor_offset(self, stream: TableStream) -> int:
+        """Return the offset of the log read that started _LEAD_SHARE after the first one that the source lacks."""
+        heads = [head for head in self._heads if stream.is_behind(head[0])]
+        min_time = heads[0][1] + _LEAD_SHARE * self._loaded.max_lag if heads else 0
+        return next((offset for offset, read_at in heads if read_at >= min_time), heads[-1][0] if heads else 0)
 
     def _get_head_offset(self, min_age: float) -> int:
         """Return the offset of the latest log read that some stream has not reached for `min_age` seconds, or 0."""

@@ -1,11 +1,13 @@
 """Sends a shard's part of the shared tables to its subscribers among the other shards' servers.
 
 A subscriber first gets the time of the live state, and then frames without sections, which show this replica's
-progress. After it has sent a start message, it gets all changes, and a snapshot between them.
+progress. After it has sent a start message, it gets all changes, and a snapshot between them. A busy server
+paces that, unless the subscriber's last start message was urgent.
 """
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
@@ -20,8 +22,9 @@ from coengage.live.frames import Frame
 from coengage.live.table_writer import TableWriter
 
 TABLES_PATH = "/v1/live-tables"
-START_MESSAGE, PACED_START_MESSAGE = "start", "start paced"
-_PACED_BYTES_PER_SECOND = 10e6
+START_MESSAGE, URGENT_START_MESSAGE = "start", "start urgently"
+KEEP_MESSAGE, _NEED_TIMEOUT = "keep", 2.0  # A subscriber repeats it while it receives another replica's snapshot.
+_PACED_BYTES_PER_SECOND = 45e6  # Of the snapshots of all shards together.
 CONNECT_TIMEOUT = 2.0
 _MAX_QUEUED_BYTES, _MAX_QUEUED_FRAMES = 128 << 20, 1000  # A subscriber that is further behind needs another snapshot.
 MAX_INLINE_BYTES = 200_000  # Of a frame. That is under 1 ms of work.
@@ -57,20 +60,39 @@ class Writes(NamedTuple):
 
 
 class _Subscriber:
-    def __init__(self, transport: asyncio.Transport) -> None:
-        self.transport, self.is_started, self.is_paced = transport, False, False
+    def __init__(self, socket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
+        self._socket, self.transport = socket, transport
+        self.needs_snapshot = self.is_urgent = self.is_started = False
+        self.needed_until = 0.0
         self.frames: deque[bytes] = deque()  # Writes append to it, so it has the order in which the tables were read.
-        self.has_frames = asyncio.Event()
+        self.has_work = asyncio.Event()
+        self.receiver = asyncio.create_task(self._receive_messages())
+        self.receiver.add_done_callback(lambda _: self.has_work.set())
 
-    async def send_frames(self, socket: web.WebSocketResponse) -> None:
-        self.has_frames.clear()
-        while self.frames:
-            await socket.send_bytes(self.frames.popleft())
+    async def send_frames(self, is_done: Callable[[], bool], deadline: float = math.inf) -> None:
+        """Send the queued frames, and later ones until `is_done`, the `deadline` or the end of the connection."""
+        while True:
+            self.has_work.clear()
+            while self.frames:
+                await self._socket.send_bytes(self.frames.popleft())
+            if is_done() or read_clock() >= deadline or self.receiver.done():
+                return
+            await wait_for_event(self.has_work, min(deadline - read_clock(), _NEED_TIMEOUT))
+
+    async def _receive_messages(self) -> None:
+        with contextlib.suppress(OSError):  # From the answer to a ping.
+            async for message in self._socket:
+                if message.data == KEEP_MESSAGE:
+                    self.needed_until = read_clock() + _NEED_TIMEOUT
+                elif message.data in (START_MESSAGE, URGENT_START_MESSAGE):
+                    self.needs_snapshot, self.is_urgent = True, message.data == URGENT_START_MESSAGE
+                    self.has_work.set()
 
 
 class TableSender:
-    def __init__(self, tables: TableWriter, clock: SteadyClock, writes: Writes) -> None:
+    def __init__(self, tables: TableWriter, clock: SteadyClock, writes: Writes, is_busy: Callable[[], bool]) -> None:
         self._tables, self._frames, self._clock, self._writes = tables, FrameWriter(tables), clock, writes
+        self._is_busy = is_busy
         self.subscribers: set[_Subscriber] = set()
         self._header: Frame | None = None  # Of the last frame of changes. The replay precedes the first.
         self._frame_size = 0  # Of the last frame.
@@ -90,50 +112,40 @@ class TableSender:
             )
             self._notify_subscribers()
 
+    def is_being_replaced(self) -> bool:
+        """Return whether a subscriber needs this sender until another replica's snapshot is complete."""
+        return any(read_clock() < subscriber.needed_until for subscriber in self.subscribers)
+
     async def serve_subscriber(self, socket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
         if self._is_closed:
             return
-        self.subscribers.add(subscriber := _Subscriber(transport))
+        self.subscribers.add(subscriber := _Subscriber(socket, transport))
         if self._header:
             subscriber.frames.append(msgspec.msgpack.encode(self._header))
         try:
             await socket.send_str(str(self._clock.get_time_ms()))
-            if (message := await self._send_until_message(socket, subscriber)) in (START_MESSAGE, PACED_START_MESSAGE):
-                subscriber.is_paced = message == PACED_START_MESSAGE
-                await self._send_snapshot(socket, subscriber)
-                await self._send_until_message(socket, subscriber)
+            await subscriber.send_frames(lambda: subscriber.needs_snapshot)
+            await self._send_snapshot(subscriber)
+            await subscriber.send_frames(lambda: False)
         finally:
             self.subscribers.discard(subscriber)
+            await cancel_tasks(subscriber.receiver)
 
-    async def _send_until_message(self, socket: web.WebSocketResponse, subscriber: _Subscriber) -> object:
-        """Return the data of the subscriber's next message, or of the connection's end."""
-        message = asyncio.create_task(socket.receive())
-        message.add_done_callback(lambda _: subscriber.has_frames.set())
-        try:
-            while not message.done():
-                await subscriber.send_frames(socket)
-                await subscriber.has_frames.wait()
-            return message.result().data
-        finally:
-            await cancel_tasks(message)
-
-    async def _send_snapshot(self, socket: web.WebSocketResponse, subscriber: _Subscriber) -> None:
+    async def _send_snapshot(self, subscriber: _Subscriber) -> None:
         sections, is_complete, due_time = self._frames.generate_snapshot(), False, 0.0
+        byte_rate = _PACED_BYTES_PER_SECOND / (self._tables.counter_parts.shard_count - 1)
 
         def queue_section() -> None:
             nonlocal is_complete, due_time
             subscriber.is_started = True
             if section := next(sections, None):
                 subscriber.frames.append(msgspec.msgpack.encode(self._frames.create_frame(0, [section], True)))
-                due_time = read_clock() + subscriber.is_paced * section.get_size() / _PACED_BYTES_PER_SECOND
+                due_time = read_clock() + section.get_size() / byte_rate
             is_complete = section is None
 
-        while not is_complete:
+        while not is_complete and not subscriber.receiver.done():
             await self._writes.snapshots(queue_section, False)
-            await subscriber.send_frames(socket)
-            while read_clock() < due_time:
-                await wait_for_event(subscriber.has_frames, due_time - read_clock())
-                await subscriber.send_frames(socket)
+            await subscriber.send_frames(lambda: subscriber.is_urgent or not self._is_busy(), due_time)
 
     def _queue_changes(self, offset: int) -> None:
         previous_header = self._header
@@ -155,7 +167,7 @@ class TableSender:
             if len(frames) > _MAX_QUEUED_FRAMES or sum(map(len, frames)) > _MAX_QUEUED_BYTES:
                 subscriber.transport.abort()
             if subscriber.frames:
-                subscriber.has_frames.set()
+                subscriber.has_work.set()
 
 
 class TableService:

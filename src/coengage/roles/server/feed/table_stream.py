@@ -15,22 +15,24 @@ import aiohttp
 import msgspec
 
 from coengage.core.clock import read_clock
-from coengage.core.tasks import cancel_tasks
+from coengage.core.tasks import cancel_tasks, wait_for_event
 from coengage.live.frame_reader import FrameReader
 from coengage.live.frames import POOL, Frame
 from coengage.live.table_writer import TableWriter
 from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.feed.table_sender import (
     CONNECT_TIMEOUT,
+    KEEP_MESSAGE,
     MAX_INLINE_BYTES,
-    PACED_START_MESSAGE,
     START_MESSAGE,
     TABLES_PATH,
+    URGENT_START_MESSAGE,
     Writes,
 )
 
 _CONNECT_INTERVAL = 0.05  # Between replicas, so that the first in the order of preference usually wins.
 _RETRY_DELAY = 0.1
+_REPORT_INTERVAL = 0.25
 _PING_INTERVAL = 2.0  # A connection ends after twice this time without a message.
 # A change of source doubles the delay before the next. After a quiet period, the preferred replica is tried again.
 _MIN_CHANGE_DELAY, _MAX_CHANGE_DELAY, _QUIET_PERIOD = 0.25, 16.0, 30.0
@@ -44,6 +46,11 @@ class _Connection:
     offset: int = 0
     is_waiting: bool = True  # For the replica, and not for this server's writes.
     task: asyncio.Task[None] = field(init=False)
+    socket: aiohttp.ClientWebSocketResponse = field(init=False)
+
+    async def send_message(self, message: str) -> None:
+        with contextlib.suppress(aiohttp.ClientError, OSError):  # `task` then ends.
+            await self.socket.send_str(message)
 
 
 class TableStream:
@@ -54,7 +61,8 @@ class TableStream:
         self._resources, self._writes, self._on_progress = resources, writes, on_progress
         self.applied_offset = 0  # The tables have the shard's pool words and deletions up to it.
         self._deletion_offset = 0  # Of the last deletion that a source has sent.
-        self._overdue_offset = self._clock_difference = self._version = 0
+        self._overdue_offset = self._successor_offset = self._clock_difference = self._version = 0
+        self.snapshot_bytes = 0  # Of all snapshots so far.
         self._connections: dict[str, _Connection] = {}
         self._source: _Connection | None = None
         self._successor: _Connection | None = None
@@ -73,9 +81,9 @@ class TableStream:
     def is_behind(self, offset: int) -> bool:
         return self._source is not None and self._source.offset < offset
 
-    def set_overdue_offset(self, offset: int) -> None:
-        """A source is late if it has not sent `offset`."""
-        self._overdue_offset = offset
+    def set_overdue_offset(self, offset: int, successor_offset: int = 0) -> None:
+        """A source is late if it has not sent `offset`. Its successor must also have sent `successor_offset`."""
+        self._overdue_offset, self._successor_offset = offset, max(successor_offset, offset)
         if self._list_candidates():
             self._has_work.set()
 
@@ -89,9 +97,22 @@ class TableStream:
             while True:
                 self._has_work.clear()
                 self._update_connections(candidates := self._list_candidates())
-                await (asyncio.sleep(_CONNECT_INTERVAL) if candidates or not self._source else self._has_work.wait())
+                if self._successor:
+                    await self._report_needs(self._successor)
+                    await wait_for_event(self._has_work, _REPORT_INTERVAL)
+                elif candidates or not self._source:
+                    await asyncio.sleep(_CONNECT_INTERVAL)
+                else:
+                    await self._has_work.wait()
         finally:
             await cancel_tasks(*(connection.task for connection in self._connections.values()))
+
+    async def _report_needs(self, successor: _Connection) -> None:
+        """A snapshot is urgent only while responses depend on it."""
+        is_urgent = self.applied_offset and (self._source is None or self._is_late(self._source))
+        await successor.send_message(URGENT_START_MESSAGE if is_urgent else START_MESSAGE)
+        if self._source:
+            await self._source.send_message(KEEP_MESSAGE)
 
     def _get_replicas(self) -> Sequence[str]:
         return self._resources.shards.get_addresses(self._version, self.shard)
@@ -142,7 +163,9 @@ class TableStream:
             return False
         if source is None or source.address not in self._get_replicas():
             return True
-        return frame.offset >= self._overdue_offset and (self._is_late(source) or not frame.is_incomplete)
+        if self._is_late(source):
+            return frame.offset >= self._successor_offset
+        return frame.offset >= self._overdue_offset and not frame.is_incomplete
 
     async def _follow_replica(self, connection: _Connection) -> None:
         """Apply frames until the connection fails or is cancelled."""
@@ -150,7 +173,7 @@ class TableStream:
         query, timeout = {"version": self._version, "shard": self.shard}, aiohttp.ClientWSTimeout(ws_close=0)
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT):
-                socket = await self._resources.session.ws_connect(
+                connection.socket = socket = await self._resources.session.ws_connect(
                     url, params=query, max_msg_size=0, timeout=timeout, autoping=False
                 )
         except (aiohttp.ClientError, OSError):
@@ -165,7 +188,7 @@ class TableStream:
                     elif connection.generation:
                         await self._apply_frame(connection, _DECODER.decode(message))
                     elif self._can_succeed(connection, frame := _DECODER.decode(message)):
-                        await self._start_snapshot(socket, connection, frame)
+                        await self._start_snapshot(connection, frame)
 
     def _update_clock_difference(self, request_time_ms: int, sender_time_ms: int) -> None:
         """Keep the difference unless the round trip disproves it. Live states start at the cluster's time."""
@@ -173,15 +196,12 @@ class TableStream:
         max_difference = math.ceil((self._resources.clock.get_time_ms() - sender_time_ms) / 1000)
         self._clock_difference = min(max(self._clock_difference, min_difference), max_difference)
 
-    async def _start_snapshot(
-        self, socket: aiohttp.ClientWebSocketResponse, connection: _Connection, frame: Frame
-    ) -> None:
+    async def _start_snapshot(self, connection: _Connection, frame: Frame) -> None:
         is_quiet = read_clock() >= self._change_time + _QUIET_PERIOD
         self._change_delay = 0 if is_quiet else min(max(2 * self._change_delay, _MIN_CHANGE_DELAY), _MAX_CHANGE_DELAY)
         self._successor, self._change_time, connection.offset = connection, read_clock(), frame.offset
-        source = self._source
-        is_urgent = source is None or self._is_late(source) or source.address not in self._get_replicas()
-        await socket.send_str(START_MESSAGE if is_urgent else PACED_START_MESSAGE)
+        self._has_work.set()
+        await self._report_needs(connection)
         await self._writes.frames(self._reader.start_generation, False)
         connection.generation = self._reader.generation
 
@@ -202,6 +222,7 @@ class TableStream:
         elif self.applied_offset and self._reader.has_snapshot(POOL) and frame.deletion_offset <= offset:
             offset = connection.offset  # The other tables lack no deletion.
         self.applied_offset = max(self.applied_offset, offset)
+        self.snapshot_bytes += frame.get_size() if frame.is_snapshot else 0
         self._on_progress()
         if frame.is_snapshot and not self.applied_offset:  # The server still answers from another version.
             await self._resources.pacer.wait_for_bytes(frame.get_size())

@@ -45,6 +45,9 @@ class VersionHost(Protocol):
     async def wait_until_current(self, version: int) -> None:
         """Return when the live state has the newest events, and the tables of all shards that have a route."""
 
+    async def hand_over_subscribers(self, version: int) -> None:
+        """Return once no peer needs the tables of `version` from this server, which has left the routes."""
+
     async def unload(self, version: int) -> None:
         """Release `version`, which may be partly loaded. Its live state remains for a later load of the same image."""
 
@@ -272,7 +275,11 @@ class HeldVersions:
         finally:
             was_ready = held.load_state.phase == "ready"
             self._set_load_state(held, replace(held.load_state, phase="loading"))
-            await self._host.unload(held.version)
+            try:
+                if held.is_displaced:
+                    await self._host.hand_over_subscribers(held.version)
+            finally:
+                await self._host.unload(held.version)
             if was_ready and self._should_keep_standby(held):
                 await self._loader.keep_standby(loaded)
 

@@ -103,17 +103,21 @@ class VersionLoader:
         await self._request_processes.warm_version(version)
 
     async def wait_until_current(self, version: int) -> None:
-        """A server that can't keep up still gets the new graph. The timeout restarts while paced tables arrive."""
-        loaded, feed, pacer = self.versions[version], self._feeds[self._image_paths[version]], self._resources.pacer
+        """A server that can't keep up still gets the new graph. The timeout restarts while snapshots arrive."""
+        loaded, feed = self.versions[version], self._feeds[self._image_paths[version]]
         start_time = progress_time = time.monotonic()
-        max_lag, paced_bytes = self._config.pool_max_lag / 2, pacer.paced_bytes
+        max_lag, snapshot_bytes = self._config.pool_max_lag / 2, 0
         while loaded.get_log_lag() > max_lag or feed.exchange.has_late_stream(max_lag):
             now = time.monotonic()
-            if pacer.paced_bytes != paced_bytes:
-                progress_time, paced_bytes = now, pacer.paced_bytes
+            if snapshot_bytes != (snapshot_bytes := feed.exchange.count_snapshot_bytes()):
+                progress_time = now
             if now - progress_time > _CATCH_UP_TIMEOUT or now - start_time > _PACED_CATCH_UP_TIMEOUT:
                 return
             await asyncio.sleep(0.02)
+
+    async def hand_over_subscribers(self, version: int) -> None:
+        if feed := self.get_feed(version):
+            await feed.exchange.hand_over_subscribers()
 
     async def unload(self, version: int) -> None:
         if image_path := self._image_paths.pop(version, None):
