@@ -1,6 +1,6 @@
 """Swaps by halves and bursts of events beside requests, on servers that use TLS and have their own memory cgroups.
 
-Without a writable cgroup v1, use --no-cgroups. Half of the requests are routed, and half go to the least busy ready server.
+The cgroups need a writable v1 hierarchy. Half of the requests are routed, and half go to the least busy ready server.
 Each phase prints one line. The memory figures are the peaks of the largest process or server.
 """
 
