@@ -42,6 +42,7 @@ and link its successor from its first paragraph.
 ### Ranking
 
 - [Tuning on our own traffic](decisions/ranking/feedback-loop.md)
+- [Impressions and dislikes](decisions/ranking/impressions-and-dislikes.md)
 - [Dislikes, carts, `repeat` and `fresh`](decisions/ranking/feedback-sources.md)
 - [Filters](decisions/ranking/filters.md)
 - [The cost of filters and limits that can't fill a response](decisions/ranking/filter-cost.md)

@@ -16,6 +16,7 @@ from pydantic import ValidationError
 
 from coengage.build.local_build import build_locally
 from coengage.config import load_config, parse_config
+from coengage.config.events import list_dislike_types
 from coengage.config.usage import describe_unused_settings
 from coengage.core.errors import CorruptFileError, InvalidInputError, parse_local_path
 from coengage.core.files import FileReference, write_atomically
@@ -34,8 +35,10 @@ from coengage.events.tables import ReadReport, list_sources, read_event_table
 from coengage.events.validation import validate_id
 from coengage.index.private_image import create_private_image, read_verified_file
 from coengage.index.shard_files import map_files
+from coengage.live.feedback.impressions import select_impressions
+from coengage.live.feedback.state import FeedbackOptions
 from coengage.log.embedded.future_events import FutureEvents
-from coengage.log.embedded.item_records import ItemRecords, read_record_file
+from coengage.log.embedded.item_records import ItemRecords, read_record_file, write_record_file
 from coengage.log.format.records import RecordType
 from coengage.log.format.tombstones import Tombstones, add_future_events, create_deletions, generate_hash_key
 from coengage.retrieval.completeness import CompletenessCheck
@@ -105,8 +108,9 @@ class Recommender:
         self._clock = clock
         self._scenarios = parse_scenarios(manifest.scenarios)
         files = manifest.get_serving_files(0)
+        feedback = FeedbackOptions(list_dislike_types(manifest.event_weights), manifest.seen_durations)
         with create_private_image(files, directory) as image_path:
-            self._engine = LocalEngine(manifest, image_path)
+            self._engine = LocalEngine(manifest, image_path, feedback=feedback)
             self._file_contents = dict(zip(files, map_files(files, image_path), strict=True))
         self._completeness = CompletenessCheck(self._engine.engines[0].shard.live)
         self._offset = manifest.log_offset
@@ -114,6 +118,7 @@ class Recommender:
         self._last_deletion_ms = 0
         self._future_events = FutureEvents()
         self._item_records = ItemRecords()
+        self._fitted_impressions: pa.Table | None = None
         self._write_lock = threading.RLock()
         self._request_lock = threading.RLock()
         acquire_during_forks(self, [self._write_lock, self._request_lock, self._engine.get_lock()])
@@ -157,6 +162,7 @@ class Recommender:
                 manifest = manifest.model_copy(update={"scenarios": settings.scenarios})
                 recommender = cls(manifest, Path(directory), clock)
                 recommender._apply_records(RecordType.ATTRIBUTE, map(create_attribute_rows, item_tables))
+                recommender._load_impressions(select_impressions(table, settings.events, manifest.cut_time_ms))
         return recommender
 
     @classmethod
@@ -173,11 +179,14 @@ class Recommender:
             return cls.load(path, clock=clock)  # A concurrent `save` replaced the files.
         for record_type, file in manifest.record_files.items():
             rows = read_record_file(directory / file.name, contents[file])
-            recommender._apply_records(RecordType(record_type), [rows])
+            if record_type == "impression":
+                recommender._load_impressions(rows)
+            else:
+                recommender._apply_records(RecordType(record_type), [rows])
         return recommender
 
     def save(self, path: str | os.PathLike[str]) -> None:
-        """Write the fitted graph, attributes and hides, but no live events, to a directory, replacing earlier ones."""
+        """Write the fitted events, attributes and hides, but no live events, to a directory, replacing earlier ones."""
         if self._tombstones:
             raise InvalidInputError("the fitted graph still holds deleted users: fit it again without their events")
         # Otherwise a concurrent call deletes files that this call's manifest names.
@@ -198,6 +207,8 @@ class Recommender:
             write_atomically(directory / file.name, [content])
         with self._write_lock:
             record_files = self._item_records.write_files(directory)
+        if self._fitted_impressions:
+            record_files["impression"] = write_record_file(directory, "impression", self._fitted_impressions)
         manifest = self.manifest.model_copy(update={"export_files": [], "models": None, "record_files": record_files})
         write_atomically(directory / _MANIFEST_NAME, [manifest.model_dump_json().encode()])
         for file in set(previous_files) - set(_list_saved_files(manifest)):
@@ -350,6 +361,11 @@ class Recommender:
                 for start in range(0, len(rows), _MAX_APPLIED_ROWS):
                     apply_rows(rows.slice(start, _MAX_APPLIED_ROWS))
             return self._offset
+
+    def _load_impressions(self, impressions: pa.Table) -> None:
+        self._fitted_impressions, now_ms = impressions, _read_time_ms(self._clock)
+        if impressions:
+            self._engine.apply_events(add_log_columns(impressions, self._offset, impressions["timestamp"]), now_ms)
 
     def _split_users(self, user_ids: Iterable[Id] | None, chunk_size: int) -> Iterator[list[str]]:
         users = range(self.manifest.user_count) if user_ids is None else format_ids(user_ids)

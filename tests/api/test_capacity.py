@@ -162,3 +162,13 @@ def test_option_raises_the_serving_cores_of_a_fixed_layout(option):
     plan = run_plan(layout)
     assert [role["machine_count"] for role in plan["roles"].values()] == [3, 2, 4, 24]
     assert run_plan(f"{layout} {option}")["serving_cores"] > plan["serving_cores"]
+
+
+def test_impressions_take_the_servers_memory_and_the_log_but_no_events():
+    plain, plan = run_plan("--shards 2"), run_plan("--shards 2 --impressions-per-day 2e9 --seen-duration 12h")
+    assert plain["impression_memory"] == 0 and plan["event_budget"] == plain["event_budget"]
+    assert 4 * 0.5e9 < plan["server_memory_bytes"] - plain["server_memory_bytes"] < 8 * 0.5e9
+    assert plan["impression_memory"] == pytest.approx(
+        2 * (plan["server_memory_bytes"] - plain["server_memory_bytes"]), 0.01
+    )
+    assert plan["roles"]["storage"]["disk_bytes"] > 2.9 * plain["roles"]["storage"]["disk_bytes"]

@@ -71,10 +71,12 @@ def test_retry_is_recognized_on_a_graph_of_release_0_5_0(age_ms, is_counted):
 
 
 @pytest.mark.parametrize("is_live", [False, True], ids=["fitted", "live"])
-def test_types_without_a_positive_weight_change_no_response(is_live):
-    weights, user_ids = TYPE_WEIGHTS | {"unused-zero": 0, "unused-negative": -5}, [*USER_IDS[:10], "new-user"]
-    fields = user_ids, ["item-3", "item-15", "new-item"], ["unused-zero", "unused-negative"], [5000]
+def test_unused_types_and_dislikes_of_others_change_no_response(is_live):
+    weights, user_ids = TYPE_WEIGHTS | {"unused-zero": 0, "dislike": -5}, [*USER_IDS[:10], "new-user"]
+    fields = user_ids, ["item-3", "item-15", "new-item"], ["unused-zero"], [5000]
     unused_events = list(itertools.starmap(create_event, itertools.product(*fields)))
+    fields = [*USER_IDS[10:], "other-new-user"], fields[1], ["dislike"], [5000]
+    unused_events += itertools.starmap(create_event, itertools.product(*fields))
     responses = []
     for events in [], unused_events:
         recommender = fit_events(BASE_EVENTS + ([] if is_live else events), weights)

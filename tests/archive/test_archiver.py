@@ -78,6 +78,19 @@ async def test_erasure_reaches_the_archive_and_waits_for_a_build(log, monkeypatc
     assert await log.read_all_rows() == log.get_expected_rows()
 
 
+async def test_live_events_stay_on_the_storage_nodes_for_the_seen_duration(log):
+    await log.append_merged_events(10, backfill=False)
+    serving, events = {"pool_window": "1ms"}, {"weights": {"click": 1, "view": 0}, "seen_durations": {"view": "1d"}}
+    assert await log.maintain_archive(config=override_config(log.config, serving=serving, events=events)) is None
+    assert (await read_catalog(log.etcd)).bundles == ()
+
+    async def is_archived():
+        await log.maintain_archive(config=override_config(log.config, serving=serving))
+        return (await read_catalog(log.etcd)).bundles
+
+    await wait_until_async(is_archived, "the move without seen_durations")
+
+
 async def test_retention_deletes_only_covered_bundles(log):
     first, second = await log.add_bundle(100), await log.add_bundle(100)
     durations = {"build": {"history_window": "1ms"}, "serving": {"pool_window": "1ms"}}

@@ -46,6 +46,18 @@ def test_evicted_unused_events_return_with_a_positive_weight(tmp_path):
     assert counts == [0, 0, 3000]
 
 
+def test_impressions_never_enter_the_aggregates_and_return_without_their_duration(tmp_path):
+    builder, plain_config = Builder(tmp_path, log := MemoryLog()), create_config(9000)
+    events = {"weights": plain_config.events.weights, "seen_durations": {"impression": "24h"}}
+    seen_config = parse_config({"build": {"event_budget": 9000}, "events": events})
+    append_impressions(log, 0)
+    now_ms, counts = append_day(log, 0), []
+    for config in seen_config, plain_config, seen_config:
+        builder.update_aggregates(config, now_ms)
+        counts.append(builder.aggregates.event_count)
+    assert counts == [2000, 5000, 2000]
+
+
 def test_unused_events_do_not_start_tuning(tmp_path, monkeypatch):
     monkeypatch.setattr(planning, "_MIN_EVENT_COUNT", 4000)
     builder = Builder(tmp_path, log := MemoryLog())

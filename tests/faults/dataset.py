@@ -28,7 +28,7 @@ FRESHNESS_DEADLINE = 120  # The checker applies it to all configurations, becaus
 # Not in _BASE_CONFIG: scheduled builds would conceal a request that starts no build, and shorten the retry delays.
 _SHORT_SCHEDULE = {"refresh_interval": "30s", "freshness_deadline": f"{FRESHNESS_DEADLINE}s"}
 _BASE_CONFIG = {
-    "events": {"weights": {"click": 1, "dislike": -1}},
+    "events": {"weights": {"click": 1, "skip": 0}},
     "ranking": {"tune": False, "cluster_weight": 1e-6},
     "serving": {"stale_after": f"{STALE_AFTER}s", "processes": 1},
 }
@@ -160,10 +160,10 @@ def get_dated_users(index):
 
 
 def generate_dated_events(key):
-    """Item 0 is in every graph, so it is a seed at once. The dislikes must cancel no click."""
+    """Item 0 is in every graph, so it is a seed at once. The skips, which weigh 0, must cancel no click."""
     index, timestamp = parse_dated_key(key)
     events = _create_events(get_dated_users(index), ["dated-item-0", f"dated-item-{timestamp}"], index)
-    return [event | {"timestamp": timestamp, "event_type": name} for name in ("click", "dislike") for event in events]
+    return [event | {"timestamp": timestamp, "event_type": name} for name in ("click", "skip") for event in events]
 
 
 def get_batch_item(batch):

@@ -21,6 +21,7 @@ from coengage.index.lists import create_coding, decode_list
 from coengage.index.shard_files import ShardFiles
 from coengage.retrieval.requests import ALL_SOURCES, FALLBACK, U2I2I, U2U2I, Request
 from tests.support.attribute_reference import ReferenceAttributes
+from tests.support.feedback_reference import ReferenceFeedback
 from tests.support.fusion_reference import ItemStatistics, rescore_candidates
 from tests.support.pool_reference import ReferencePool
 
@@ -184,7 +185,7 @@ class ReferenceEngine:
         self.graph = ReferenceGraph(manifest, directory, shards)
         self.pool = ReferencePool(self.graph.files.branch_count, pool_window)
         self.users, self.hidden_items, self.live_items = {}, set(), set()
-        self.attributes = ReferenceAttributes()
+        self.attributes, self.feedback = ReferenceAttributes(), ReferenceFeedback(manifest)
         self.user_counts, self.first_times = Counter(), {}
         self.queue_cells = {}  # By (queue, position): (time and owner, the queue's item, item, level).
         self.count_terms = defaultdict(list)  # By item: (Unix seconds, count per half-life).
@@ -212,6 +213,7 @@ class ReferenceEngine:
 
     def _apply_event(self, event, acknowledged_at):
         if self.manifest.event_weights[event["event_type"]] <= 0:
+            self.feedback.add_event(event, acknowledged_at)
             return
         user, item_id, weights = (
             self.users.setdefault(event["user_id"], LiveUser()),
@@ -458,17 +460,21 @@ class ReferenceEngine:
         )
         history, engagements = self.graph.read_history(user_id), self.users.get(user_id, LiveUser()).engagements
         excluded = {item.decode() for item in request.exclude_items} | self.hidden_items
-        excluded |= self._list_mismatches(request)
+        disliked = self.feedback.list_dislikes(user_id)
+        excluded |= self._list_mismatches(request) | set(disliked)
         if request.exclude_seen:
+            excluded |= self.feedback.list_impressions(user_id, now)
             excluded |= {*seed_items, *engagements, *(entry.item_id for entry in history)}
         ordered = self._order_engagements(engagements, history)
         known_items = list(filter(self.graph.is_known, dict.fromkeys(seed_items)))
         new_items = [item for item in set(seed_items) - set(known_items) if any(self._read_item_queues([(item, 1)]))]
-        seeds = combine_seeds(new_items + known_items, self._select_seeds(ordered, now_ms))
+        user_seeds = [seed for seed in self._select_seeds(ordered, now_ms) if seed[0] not in disliked]
+        seeds = combine_seeds(new_items + known_items, user_seeds)
         new_share = len(new_items) / max(sum(weight for _, weight in seeds), 1)
         new_entries = scale_entries(self._read_item_queues(seeds[: len(new_items)], 0), new_share)
         seeds = seeds[len(new_items) :]
         newest = [entry for entry in ordered if entry.strength][:3]
+        newest = [entry for entry in newest if entry.item_id not in disliked]
         listed = [
             item for item in dict.fromkeys(seed_items[:3]) if self.graph.is_known(item) or item in self.live_items
         ]
@@ -489,11 +495,12 @@ class ReferenceEngine:
             entries = scale_entries(entries, 1 - new_share) + new_entries
             has_enough = len({item_id for item_id, _ in entries} - excluded) >= min(200, self.ranking.entry_budget // 4)
             if has_enough or is_narrow or not is_truncated or not is_first_tier:
-                candidates, source_sums = self._sum_sources(request, [entries, *other_sources])
+                sources = [self.feedback.lower_entries(self.graph, user_id, part) for part in [entries, *other_sources]]
+                candidates, source_sums = self._sum_sources(request, sources)
                 eligible = {item_id: value for item_id, value in candidates.items() if item_id not in excluded}
                 if is_first_tier and self.ranking.fusion and request.sources == ALL_SOURCES and has_traffic:
                     best = self._select_rescored(dict(eligible), returned_items[:256])
-                    first_list = dict(entries[: len(lists[0])] if lists else [])
+                    first_list = dict(sources[0][: len(lists[0])] if lists else [])
                     inputs = [
                         (source_sums[item], score, first_list.get(item, 0), self._describe_item(item, now))
                         for item, (score, _) in best.items()

@@ -73,6 +73,8 @@ A conversion keeps all details and fingerprints of an old row, because it knows 
 
 ## Room for dislikes and repeated purchases
 
+Not built. Dislikes got [files of their own](../ranking/impressions-and-dislikes.md).
+
 `is_truncated` takes a byte of the header, of which 7 bits are free. With one of them set, a word after the items has two 16-bit counts, and these lists
 follow, before the fingerprints:
 

@@ -1,7 +1,7 @@
 # Dislikes, carts, `repeat` and `fresh`
 
-**Not in the product yet.** Events store `value`, and builds store impressions and dislikes, but requests don't use the last two.
-`experiments/feedback-sources.patch` adds that, with exclusion by type, cart weights and both sources. Single runs of the patch:
+**Its dislikes are superseded by [impressions and dislikes](impressions-and-dislikes.md). The rest is not in the product yet.**
+`experiments/feedback-sources.patch` adds dislikes, with exclusion by type, cart weights and both sources. Single runs of the patch:
 
 | Case | Result |
 | --- | --- |

@@ -54,7 +54,7 @@ class AggregateMerger:
         If all parts read `rows`, return the segments' row counts and row checksums.
         """
         stored, is_first = self.aggregates, self._round_count == 0
-        parts = list(stored.parts)
+        parts, rows = list(stored.parts), rows._replace(omitted_types=stored.rule.omitted_types)
         indexes = [index for index, part in enumerate(parts) if part.unread_offset > unread_offset]
         if reads_all := is_first or len(indexes) in (0, len(parts)):
             stored_count = stored.event_count
@@ -75,7 +75,7 @@ class AggregateMerger:
             stored.rule,
             stored.max_level,
             list(self._config.events.weights),
-            list(stored.evicted_type_counts),
+            [*stored.evicted_type_counts, *stored.rule.omitted_types],
             f"aggregates-{self._round_count}",
         )
         results = self._executor.run_stage("merge", merge_part, inputs, len(indexes))
@@ -133,7 +133,7 @@ class AggregateMerger:
 
 def merge_source(executor: Executor, source: EventSource, config: Config, cut_time_ms: int) -> StoredAggregates:
     """Return the aggregates of a build without a log."""
-    empty = StoredAggregates(RetentionRule(cut_time_ms, config.events.get_lifetimes()))
-    merger = AggregateMerger(executor, config, config.build.event_budget or math.inf, empty)
+    rule = RetentionRule(cut_time_ms, config.events.get_lifetimes(), omitted_types=(*config.events.seen_durations,))
+    merger = AggregateMerger(executor, config, config.build.event_budget or math.inf, StoredAggregates(rule))
     merger.merge_rows(LogRows(source.row_count, source.read_events, id_bytes=source.id_bytes), 0)
     return merger.aggregates

@@ -25,6 +25,7 @@ from coengage.build.stages.codes import (
     write_cluster_lists,
     write_id_tables,
 )
+from coengage.build.stages.dislikes import DislikeInputs, build_dislikes
 from coengage.build.stages.edges import (
     GraphFiles,
     HistoryFiles,
@@ -59,7 +60,7 @@ from coengage.build.stages.quality import QualityInputs, measure_quality
 from coengage.build.task_batches import run_short_tasks
 from coengage.build.tuning.planning import HoldoutCache, plan_tuning
 from coengage.config import Config
-from coengage.config.events import list_engagement_types
+from coengage.config.events import list_dislike_types, list_engagement_types
 from coengage.config.ranking import StoredRanking
 from coengage.core.aggregates import StoredAggregates
 from coengage.core.attribute_records import AttributeRecords
@@ -72,6 +73,7 @@ from coengage.events.schema import EventSource
 from coengage.graph.pagerank import NodeType
 from coengage.graph.retention import EventLimit
 from coengage.index.formats import FORMAT_VERSION
+from coengage.live.feedback.state import estimate_feedback_bytes
 from coengage.live.version_size import compute_image_bytes, estimate_table_bytes
 
 # Each stage's typical share of a large build's time.
@@ -288,6 +290,9 @@ def build_graph(
     ignored_event_counts = sum((Counter(result.ignored_event_counts) for result in indexed.aggregates), Counter[str]())
     ignored_event_counts |= Counter(aggregates.evicted_type_counts)
     attributes = build_attribute_columns(executor, attribute_records, log_offset, plan, indexed.indexes, version_memory)
+    events, dislike_types = select_events(aggregates, config, event_budget), list_dislike_types(config.events.weights)
+    dislike_inputs = DislikeInputs(events, dislike_types, plan.partition_count, shard_count)
+    dislike_files, dislike_block_count = build_dislikes(executor, dislike_inputs)
     header = Manifest(
         serving_format_version=FORMAT_VERSION,
         export_format_version=EXPORT_FORMAT_VERSION,
@@ -300,13 +305,15 @@ def build_graph(
         user_count=plan.get_node_count(NodeType.USER),
         item_count=plan.get_node_count(NodeType.ITEM),
         event_weights=config.events.weights,
+        seen_durations=config.events.seen_durations,
+        dislike_block_count=dislike_block_count,
         ranking=StoredRanking.model_validate(plan.ranking),
         established_degree=plan.log.established_degree,
         budget_scale=budget_scale,
         replicated_memory=config.serving.replicated_memory,
         history_complete=not aggregates.unread_offset,
         event_budget=event_budget,
-        is_budget_binding=select_events(aggregates, config, event_budget).limit != EventLimit(),
+        is_budget_binding=events.limit != EventLimit(),
         retained_events=combine_retained_events(indexed.aggregates),
         attribute_offset=attributes.offset,
         attribute_names=list(attributes.names),
@@ -315,9 +322,12 @@ def build_graph(
         export_files=[],
     )
     table_bytes = estimate_table_bytes(header.user_count, header.item_count, shard_count)
+    table_bytes += estimate_feedback_bytes(header)
     parts = ManifestParts(header, version_memory, table_bytes, on_partial_manifest)
     if attributes.files:
         parts.add_serving_files("attributes", common=attributes.files)
+    if dislike_files:
+        parts.add_serving_files("user-dislikes", sharded=dislike_files)
     with threadpool_limits(1), ThreadPoolExecutor(1) as pool:  # A stage that ends must not lift the BLAS limit.
         replay = pool.submit(tuning_plan.finish)
         _write_outputs(executor, indexed, parts, previous.models if previous else None, server_addresses)

@@ -24,6 +24,8 @@ _LAYOUT_COUNT = click.IntRange(1, 100_000)
 @click.option("--items", required=True, type=click.FloatRange(1, 3.2e9), help="Items in the history.")
 @click.option("--attributes", default=0, type=click.IntRange(0, MAX_ATTRIBUTE_COUNT), help="Attribute names of items.")
 @click.option("--events-per-day", required=True, type=_COUNT)
+@click.option("--impressions-per-day", default=0, type=_COUNT, help="Of events.seen_durations, besides the events.")
+@click.option("--seen-duration", default="24h", type=parse_duration, metavar="DURATION", help="Of an impression.")
 @click.option("--requests-per-second", required=True, type=_COUNT, help="At the peak.")
 @click.option("--history", default="90d", type=parse_duration, metavar="DURATION", help="The length of the log.")
 @click.option("--archive/--no-archive", default=False, help="Whether log.archive is set.")
@@ -67,6 +69,8 @@ def command(
     items: float,
     attributes: int,
     events_per_day: float,
+    impressions_per_day: float,
+    seen_duration: float,
     requests_per_second: float,
     history: float,
     archive: bool,
@@ -96,6 +100,8 @@ def command(
         routing,
         archive,
         attribute_count=attributes,
+        impressions_per_second=impressions_per_day / SECONDS_PER_DAY,
+        seen_seconds=seen_duration,
     )
     machine = Machine(cores, memory_gib * _GIB, network_gbit * 1e9 / 8)
     fixed = {name: value for name, value in layout.items() if value is not None}
@@ -134,6 +140,8 @@ def command(
         f"Serving: {plan.serving_cores:g} busy cores in server and storage processes\n"
         f"Build: {plan.build_seconds:,} s until served, {plan.build_cpu_seconds:,} CPU-seconds"
     )
+    if plan.impression_memory:
+        click.echo(f'Impressions: serving.impression_memory = "{(plan.impression_memory >> 20) + 1}MiB"')
     for larger in plan.larger_clusters:
         click.echo(
             f"With {larger.server_count} servers of {larger.memory_bytes / _GIB:,.0f} GiB in "

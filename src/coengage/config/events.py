@@ -1,5 +1,6 @@
 """The [events] and [log] sections."""
 
+import math
 import re
 from collections.abc import Mapping
 from typing import Self
@@ -9,11 +10,18 @@ from pydantic import Field, PositiveFloat, field_validator, model_validator
 from coengage.config.base import Duration, LocalDirectory, Section
 
 _MAX_WEIGHT_IN_UNITS = 16
+_MAX_SEEN_DURATION = 365 * 86400
 _TYPE_BIT_COUNT = 8
+MAX_IMPRESSION_TYPE_COUNT = 4
+_STEPS_PER_SEEN_DURATION = 32
 
 
 def list_engagement_types(weights: Mapping[str, float]) -> list[str]:
     return [name for name, weight in weights.items() if weight > 0]
+
+
+def list_dislike_types(weights: Mapping[str, float]) -> list[str]:
+    return [name for name, weight in weights.items() if weight < 0]
 
 
 def get_weight_unit(weights: Mapping[str, float]) -> float:
@@ -21,6 +29,11 @@ def get_weight_unit(weights: Mapping[str, float]) -> float:
     return max(
         min(weights[name] for name in list_engagement_types(weights)), max(weights.values()) / _MAX_WEIGHT_IN_UNITS
     )
+
+
+def get_expiry_step(seen_duration: float) -> int:
+    """Return the seconds to whose multiples the expiry of an impression is rounded up, so that several share it."""
+    return math.ceil(seen_duration / _STEPS_PER_SEEN_DURATION)
 
 
 def get_type_mask(event_type: str, weights: Mapping[str, float]) -> int:
@@ -32,7 +45,9 @@ class EventsConfig(Section):
     weights: dict[str, float] = Field(
         default={"click": 1.0, "like": 2.0, "share": 3.0, "purchase": 4.0}, min_length=1, max_length=100
     )
-    """The valid event types and their weights. Events with a weight of 0 or less are saved, but not used."""
+    """The valid event types and their weights. Below 0 is a dislike. At 0, only `seen_durations` uses an event."""
+    seen_durations: dict[str, Duration] = Field(default={}, max_length=MAX_IMPRESSION_TYPE_COUNT)
+    """Types of weight 0 that are impressions, and for how long each excludes its item for its user, up to 365d."""
     lifetimes: dict[str, PositiveFloat] = Field(default={"purchase": 4.0})
     """How many times longer the event budget keeps a type's events. 1 for the other types."""
 
@@ -49,9 +64,21 @@ class EventsConfig(Section):
             raise ValueError(f"lifetimes has the types {sorted(unknown_types)}, which weights lacks")
         return self
 
+    @model_validator(mode="after")
+    def _check_seen_durations(self) -> Self:
+        if names := [name for name in self.seen_durations if self.weights.get(name) != 0]:
+            raise ValueError(f"seen_durations has the types {names}, which need a weight of 0 in weights")
+        if max(self.seen_durations.values(), default=0) > _MAX_SEEN_DURATION:
+            raise ValueError(f"seen_durations must be at most 365d, got {self.seen_durations} in seconds")
+        return self
+
+    def get_seen_window(self) -> float:
+        """Return the age up to which a starting server reads impressions from the log."""
+        return max((duration + get_expiry_step(duration) for duration in self.seen_durations.values()), default=0.0)
+
     def get_lifetimes(self) -> dict[str, float]:
         """Return `lifetimes`, with 0 for each type that is not used."""
-        return self.lifetimes | {name: 0.0 for name, weight in self.weights.items() if weight <= 0}
+        return self.lifetimes | {name: 0.0 for name, weight in self.weights.items() if weight == 0}
 
 
 class LogConfig(Section):

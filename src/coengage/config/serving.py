@@ -29,6 +29,8 @@ class ServingConfig(Section):
     """A server's memory limit: a size, or a share of its machine or cgroup. `up` and `init` set it on shared hosts."""
     live_memory: ByteSize | None = Field(default=None, ge=64 << 20, le=MAX_LIVE_MEMORY)
     """Limit on a version's ring of live events, 64MiB to 64GiB. Unset, it follows `memory`."""
+    impression_memory: ByteSize | None = Field(default=None, ge=64 << 10)
+    """Memory for the impressions of `events.seen_durations`. Unset, it is a sixteenth of `memory`."""
     resident_versions: int | None = Field(default=None, ge=1, le=2)
     """How many versions a server's graph memory must hold. Unset, it becomes 1 once every shard has 4 replicas."""
     replicated_memory: ByteSize | None = Field(default=None, gt=0)
@@ -43,6 +45,9 @@ class ServingConfig(Section):
     """How long a connection without requests stays open. It must exceed a load balancer's keep-alive timeout."""
     client_timeout: Duration = 10.0
     """How long a client may stall while it sends a request or reads a response."""
+
+    def compute_impression_memory(self, memory_limit: int) -> int:
+        return min(int(self.impression_memory or memory_limit // 16), memory_limit // 2)
 
     def compute_memory_limit(self, total_bytes: int) -> int:
         """Return `memory` in bytes, on a machine or in a cgroup with `total_bytes`."""

@@ -52,6 +52,7 @@ _SHARING_ROLES = {
     "serving.processes": (),
     "serving.memory": (),
     "serving.live_memory": (),
+    "serving.impression_memory": (),
     "serving.max_connections": (),
     "cluster": (),
     "node": (),

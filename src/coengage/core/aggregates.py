@@ -20,6 +20,7 @@ class RetentionRule:
     first_epoch: int = 0  # The window starts at `first_epoch * epoch_ms`, in acknowledgement time.
     last_epoch: int | None = None  # By the descriptors. A row has a later one if release 0.5.0 dated it in the future.
     after_offset: int | None = None  # The window also has all later offsets. None up to release 0.5.0.
+    omitted_types: tuple[str, ...] = ()  # Those of impressions, which the aggregates never hold.
 
 
 @dataclass(frozen=True)

@@ -96,6 +96,8 @@ class Manifest(BaseModel, frozen=True):
     user_count: int
     item_count: int
     event_weights: dict[str, float]
+    seen_durations: dict[str, float] = {}  # A Recommender uses them. Servers read their own configuration.
+    dislike_block_count: int = 0  # Of all shards. See live/feedback/lists.py.
     ranking: StoredRanking
     scenarios: dict[str, ScenarioConfig] = {}  # Only of a Recommender. Servers read their own configuration.
     tuning: Tuning | None = None
@@ -116,7 +118,7 @@ class Manifest(BaseModel, frozen=True):
     shard_files: list[list[FileReference]]
     export_files: list[FileReference]  # Read only by `coengage export`.
     models: ModelFiles | None = None  # Absent in a graph of release 0.4.0.
-    record_files: dict[Literal["attribute", "hide"], FileReference] = {}  # Only `Recommender.save` writes these.
+    record_files: dict[Literal["attribute", "hide", "impression"], FileReference] = {}  # Of `Recommender.save`.
 
     @property
     def trained_files(self) -> list[FileReference]:

@@ -50,6 +50,7 @@ class MemoryDivision(NamedTuple):
     live_bytes: int
     graph_bytes: int
     max_ring_bytes: int  # Of one version, however much memory its files leave.
+    impression_bytes: int = 0
 
     def count_halves(self, version_bytes: int) -> int:
         """Return the halves that a version takes. Raise UnavailableError if it exceeds both."""
@@ -68,15 +69,20 @@ class MemoryDivision(NamedTuple):
         return LiveLimits(self.get_version_limit(version_bytes) - version_bytes, self.max_ring_bytes)
 
     def is_overcommitted(self) -> bool:
-        return self.process_bytes + self.live_bytes + self.graph_bytes > (1 - _SLACK_SHARE) * self.limit
+        used_bytes = self.process_bytes + self.live_bytes + self.graph_bytes + self.impression_bytes
+        return used_bytes > (1 - _SLACK_SHARE) * self.limit
 
 
-def divide_memory(limit: int, process_bytes: int, ring_bytes: int | None = None) -> MemoryDivision:
+def divide_memory(
+    limit: int, process_bytes: int, ring_bytes: int | None = None, impression_bytes: int = 0
+) -> MemoryDivision:
     """`process_bytes` includes their buffers. `ring_bytes` is `serving.live_memory`."""
     requested_bytes = min(2 * (ring_bytes or 0) / _RING_SHARE, _MAX_LIVE_SHARE * limit)
-    free_bytes = int((1 - _SLACK_SHARE) * limit) - process_bytes
-    default_bytes = max(min(_LIVE_SHARE * free_bytes, _AMPLE_LIVE_BYTES), _MIN_LIVE_SHARE * limit, _MIN_LIVE_BYTES)
+    free_bytes = int((1 - _SLACK_SHARE) * limit) - process_bytes - impression_bytes
+    # Impressions need more shards, each of which then has fewer events. So they take up to half of this share.
+    share_bytes = max(_MIN_LIVE_SHARE * limit - impression_bytes, _MIN_LIVE_SHARE * limit / 2)
+    default_bytes = max(min(_LIVE_SHARE * free_bytes, _AMPLE_LIVE_BYTES), share_bytes, _MIN_LIVE_BYTES)
     live_bytes = int(max(requested_bytes, default_bytes))
     graph_bytes = max(free_bytes - live_bytes, MIN_GRAPH_BYTES)
     max_ring_bytes = int(ring_bytes or min(2 * live_bytes, MAX_LIVE_MEMORY))
-    return MemoryDivision(limit, process_bytes, live_bytes, graph_bytes, max_ring_bytes)
+    return MemoryDivision(limit, process_bytes, live_bytes, graph_bytes, max_ring_bytes, impression_bytes)

@@ -11,6 +11,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.slots import SLOT_COUNT, get_shard_slots
 from coengage.index.attributes.columns import AttributeFiles
 from coengage.index.attributes.validation import check_attribute_files
+from coengage.index.dislikes import check_dislikes
 from coengage.index.formats import (
     CLUSTER_BITS,
     CLUSTER_LISTS,
@@ -46,6 +47,7 @@ def validate_shard(manifest: Manifest, shard: int, files_path: Path, thread_coun
         files = ShardFiles(manifest, shard, files_path)
         _check_common(files, manifest)
         check_attribute_files(AttributeFiles(files.files), files.item_count)
+        check_dislikes(files.files)
         with ThreadPoolExecutor(thread_count, "validation") as pool:
             for table in range(len(TABLE_NAMES)):
                 _check_coverage(files, table, manifest, shard)

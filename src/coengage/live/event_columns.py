@@ -138,8 +138,9 @@ class EventEncoder:
             name: (weight / get_weight_unit(version_weights), get_type_mask(name, version_weights), fingerprint)
             for (name, weight), fingerprint in zip(weights.items(), fingerprints, strict=True)
         }
+        self.skipped_types = [name for name, weight in weights.items() if weight <= 0]  # They are no engagements.
         # Whether the build or this server has skipped an event for its type.
-        self.has_unknown_types = any(event_weights.get(name, 0) > 0 for name in manifest.ignored_event_counts)
+        self.has_unknown_types = any(event_weights.get(name, 0) != 0 for name in manifest.ignored_event_counts)
 
     def create_columns(self, events: pa.Table, now_ms: int, not_before_ms: int) -> EventColumns:
         """Acknowledgement times are clamped to [`not_before_ms`, `now_ms`], against wrong clocks."""

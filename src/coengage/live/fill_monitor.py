@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from coengage.core.manifest import Manifest
 from coengage.core.memory_division import BUILD_FILL, BUILD_MARGIN
+from coengage.live.feedback.state import measure_dislike_fill
 from coengage.live.state import LiveState
 from coengage.live.users import PARTITION_COUNT, read_ring_ends
 
@@ -67,6 +68,7 @@ class FillMonitor:
         has_full_attributes = 2 * attribute_arena.usage.size >= len(attribute_arena.data) or self._has_dropped_upsert
         return (
             self._get_ring_fill(self._log_offset) >= BUILD_FILL
+            or measure_dislike_fill(self._live.feedback) >= BUILD_FILL
             or arena.usage.size - kept_bytes >= min_freed_bytes
             or (self._can_build_upserts and has_full_attributes)
         )

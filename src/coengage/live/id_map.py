@@ -85,7 +85,15 @@ def read_node_id(id_map: IdMap, position: int) -> str:
 
 @compile_inline
 def _get_bucket(id_map: IdMap, id_hash: int) -> int:
-    return id_hash & (len(id_map.buckets) - 1)
+    """It follows from the hash's high half, so that an item's fingerprint finds its node."""
+    return id_hash >> 32 & (len(id_map.buckets) - 1)
+
+
+@compile_inline
+def get_first_position(id_map: IdMap, id_hash: int) -> int:
+    position = id_map.buckets[_get_bucket(id_map, id_hash)]
+    order_memory()
+    return position
 
 
 @compile_inline
@@ -103,8 +111,7 @@ def prefetch_first_node(id_map: IdMap, id_hash: int) -> None:
 @compile_helper
 def find_position(id_map: IdMap, encoded_id: Bytes, id_hash: int) -> int:
     """Return the position of the ID's node, or NO_POSITION."""
-    position = id_map.buckets[_get_bucket(id_map, id_hash)]
-    order_memory()
+    position = get_first_position(id_map, id_hash)
     while position != NO_POSITION and not are_ids_equal(encoded_id, get_node_id(id_map, position)):
         position = get_node(id_map, position).next_position
     return position

@@ -40,6 +40,8 @@ class LiveItems(Struct):
     hidden: Bytes
     orphaned: Bytes
     blocked: Bytes
+    # A bitmap by the low bits of the new items' fingerprints. It is empty unless `feedback` is used.
+    new_fingerprints: Bytes
 
 
 @compile_inline
@@ -82,6 +84,8 @@ def intern_new_item(items: LiveItems, encoded_id: Bytes) -> int:
     key, number = find_new_key(items, encoded_id), items.totals.new_count
     if key != NO_INDEX or number == len(items.new_positions):
         return key
+    if len(items.new_fingerprints) != 0:
+        set_bit(items.new_fingerprints, hash_id(encoded_id) >> 32 & (8 * len(items.new_fingerprints) - 1), True)
     items.new_positions[number] = add_node(items.new_keys, encoded_id, hash_id(encoded_id), items.known_count + number)
     if items.new_positions[number] == NO_POSITION:
         return NO_INDEX

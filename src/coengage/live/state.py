@@ -21,6 +21,13 @@ from coengage.live.counters import (
     Counters,
     LiveClock,
 )
+from coengage.live.feedback.state import (
+    Feedback,
+    FeedbackOptions,
+    create_feedback,
+    describe_feedback_layout,
+    map_impressions,
+)
 from coengage.live.id_map import ALIGNMENT, MAX_ARENA_SIZE, Arena, ArenaUsage, IdMap, count_buckets
 from coengage.live.item_queues import (
     ItemQueues,
@@ -51,22 +58,25 @@ class LiveState(Struct):
     items: LiveItems
     attributes: Attributes
     users: LiveUsers
+    feedback: Feedback
     deleted_users: Bytes  # A bitmap by index.
 
 
 def map_live_state(
-    files: ShardFiles, shard: int, path: Path | None, pool_window: float, limits: LiveLimits
+    files: ShardFiles, shard: int, path: Path | None, pool_window: float, limits: LiveLimits, options: FeedbackOptions
 ) -> tuple[LiveState, list[NDArray[np.uint8]]]:
     """Return the state in the file at `path`, or else in private memory, and the regions to prefault."""
     user_boundaries, item_count = files.common["user_boundaries"].tolist(), files.item_count
     sizes = limits.divide_memory(measure_registered_items(files))
+    ring_bytes = sizes.ring_bytes - options.get_live_dislike_bytes(sizes.ring_bytes)
     item_arena_size = min(int(_ARENA_SHARE * sizes.item_bytes), MAX_ARENA_SIZE)
     new_item_count = min(item_arena_size // ALIGNMENT, MAX_NEW_ITEM_COUNT)
     attribute_layout = describe_layout(files, item_count + new_item_count, sizes.attribute_bytes)
     layout: dict[str, tuple[Any, int, int]] = {  # Element type, length, and the length that is accessed densely.
         **attribute_layout,
         **describe_tables(files, pool_window),
-        **describe_user_layout(user_boundaries[shard + 1] - user_boundaries[shard], sizes.ring_bytes),
+        **describe_user_layout(user_boundaries[shard + 1] - user_boundaries[shard], ring_bytes),
+        **describe_feedback_layout(files, options, sizes.ring_bytes),
         "item_buckets": (UInt32, count_buckets(item_arena_size, UInt32), 0),
         "new_positions": (UInt32, new_item_count, 0),
         **dict.fromkeys(("hidden", "orphaned"), (UInt8, (item_count + new_item_count) // 8 + 4, 0)),
@@ -79,6 +89,9 @@ def map_live_state(
         {name: get_size(element) * np.array(lengths) for name, (element, *lengths) in layout.items()}, path
     )
     arrays: dict[str, Array[Any]] = {name: Array(layout[name][0], region) for name, region in regions.items()}
+    if options.seen_durations:
+        arrays["impressions"] = map_impressions(options)
+        regions["impressions"] = arrays["impressions"].values
     clock = LiveClock(regions["LiveClock"])
     item_arena = Arena(data=arrays["item_arena"], usage=ArenaUsage(regions["ArenaUsage"]))
     state = LiveState(
@@ -87,12 +100,14 @@ def map_live_state(
         **create_tables(files, pool_window, clock, arrays),
         items=LiveItems(
             known_count=item_count,
+            new_fingerprints=arrays.get("new_fingerprints", Array(UInt8, b"")),
             totals=ItemTotals(regions["ItemTotals"]),
             new_keys=IdMap(arena=item_arena, buckets=arrays["item_buckets"]),
             **{name: arrays[name] for name in ("new_positions", "hidden", "orphaned", "blocked")},
         ),
         attributes=create_attributes(files, arrays),
         users=create_users(arrays, user_boundaries[shard]),
+        feedback=create_feedback(files, options, arrays),
         deleted_users=arrays["deleted_users"],
     )
     # The attributes span so many addresses that a search for their resident pages would be slow.

@@ -8,6 +8,7 @@ from coengage.index.shard_files import compute_image_offsets
 from coengage.jit.types import UInt32, get_size
 from coengage.live.counter_parts import CounterPart, OwnCounts, get_part_row_count
 from coengage.live.counters import ItemCounter
+from coengage.live.feedback.state import estimate_feedback_bytes
 from coengage.live.item_queue_updates import CellOwner
 from coengage.live.item_queues import QUEUE_LENGTH
 from coengage.live.pool import BLOCK_LENGTH, get_stripe_count
@@ -47,4 +48,4 @@ def compute_image_bytes(manifest: Manifest, shard: int) -> int:
 
 def estimate_version_bytes(manifest: Manifest, shard: int) -> int:
     table_bytes = estimate_table_bytes(manifest.user_count, manifest.item_count, manifest.shard_count)
-    return compute_image_bytes(manifest, shard) + table_bytes
+    return compute_image_bytes(manifest, shard) + table_bytes + estimate_feedback_bytes(manifest)

@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from coengage.core.rows import Rows
 from coengage.events.schema import MAX_TIMESTAMP
+from coengage.events.type_values import remove_event_types
 from coengage.index.encoded_ids import encode_ids, get_encoded_size
 from coengage.index.formats import ITEM_IDS, NO_INDEX
 from coengage.jit.intrinsics import compile_entry
@@ -16,6 +17,7 @@ from coengage.jit.types import Array, Bytes, UInt8, UInt32
 from coengage.live.activities import KEYS_PER_ACTIVITY, Activity
 from coengage.live.counters import refill_leaders, update_leader
 from coengage.live.event_columns import EventColumns, EventEncoder, create_id_block, intern_event_items, resolve_events
+from coengage.live.feedback.dislikes import apply_dislikes, delete_dislikes, load_feedback
 from coengage.live.fill_monitor import FillMonitor
 from coengage.live.id_map import get_node_size
 from coengage.live.items import find_new_key, intern_new_item, is_bit_set, set_blocking_bit
@@ -70,6 +72,7 @@ class LiveWriter:
         self._shard, self._live, self._encoder = shard, shard.live, EventEncoder(shard.manifest, event_weights)
         self.tables, self.fill_monitor = TableWriter(shard), FillMonitor(shard.live, shard.manifest)
         self._live.status.has_unknown_types = self._encoder.has_unknown_types
+        load_feedback(shard)
         degree = shard.manifest.established_degree
         self._user_writers = [create_user_writer(shard.graph, shard.live, degree) for _ in range(MAX_THREAD_COUNT)]
         self._users, self._row_count, self._ring_pages = self._user_writers[0], 0, RingPages(shard.live.users)
@@ -84,6 +87,14 @@ class LiveWriter:
 
         Acknowledgement times are clamped to [`not_before_ms`, `now_ms`]. The result is the same for any thread count.
         """
+
+        def write_dislikes() -> None:
+            if not apply_dislikes(self._shard, all_events):
+                self.fill_monitor.record_dropped_event(all_events["offset"][-1].as_py())
+
+        all_events, events = events, remove_event_types(events, self._encoder.skipped_types)
+        if not events:
+            return EventWrite(lambda: None, write_dislikes, lambda: None)
         offsets, thread_count = events["offset"].to_numpy(), count_threads(len(events), max_thread_count)
         columns = self._resolve_events(events, now_ms, not_before_ms, thread_count)
 
@@ -94,6 +105,7 @@ class LiveWriter:
                 self.fill_monitor.record_dropped_event(int(offsets[dropped_row]))
 
         def write_users() -> None:
+            write_dislikes()
             ends = read_ring_ends(self._live.users)
             self.fill_monitor.record_events(int(offsets[-1]), int(columns.acknowledged_at.values[-1]), ends)
             self._ring_pages.allocate_pages(ends)
@@ -138,6 +150,7 @@ class LiveWriter:
     def apply_deletions(self, deletions: pa.Table) -> None:
         """Apply `deletions` in DELETION_SCHEMA before any later event."""
         self.tables.apply_deletions(self._users, deletions)
+        delete_dislikes(self._shard, deletions)
 
     def _resolve_events(self, events: pa.Table, now_ms: int, not_before_ms: int, thread_count: int) -> EventColumns:
         columns = self._encoder.create_columns(events, now_ms, not_before_ms)

@@ -6,6 +6,7 @@ from coengage.jit.types import Array, Bytes, Float32, Int32, Struct, UInt16, UIn
 from coengage.live.state import LiveState
 from coengage.live.user_events import MAX_LIVE_EVENTS
 from coengage.retrieval.attributes.conditions import Conditions
+from coengage.retrieval.feedback import UserFeedback
 from coengage.retrieval.graph import Graph
 from coengage.retrieval.profiles import Profile
 from coengage.retrieval.requests import MAX_COUNT, MAX_LISTED_ITEMS
@@ -137,6 +138,7 @@ class Context(Struct):
     lookups: Array[Lookup]
     user_ids: Bytes
     seed_selector: SeedSelector
+    user_feedback: UserFeedback
     extended_seeds: Array[Seed]
     conditions: Conditions
     accumulator: Accumulator

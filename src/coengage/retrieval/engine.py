@@ -19,6 +19,7 @@ from coengage.retrieval.attributes.conditions import create_conditions
 from coengage.retrieval.attributes.names import check_attribute_names
 from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context, Ranking, RequestState, SharedList, SourceRange
+from coengage.retrieval.feedback import create_user_feedback
 from coengage.retrieval.hop import MAX_SEED_COUNT
 from coengage.retrieval.local_responses import LocalSteps
 from coengage.retrieval.messages import MAX_MESSAGE_SIZE, MessageBuilder
@@ -110,6 +111,7 @@ class Engine:
             lookups=allocate_array(Lookup, LOOKUP_BLOCK_LENGTH),
             user_ids=allocate_array(UInt8, MAX_BATCH_SIZE * MAX_ENCODED_SIZE + COPY_SIZE),
             seed_selector=create_seed_selector(),
+            user_feedback=create_user_feedback(),
             extended_seeds=allocate_array(Seed, MAX_SEED_COUNT),
             accumulator=create_accumulator(),
             similar_items=create_similar_item_memory(shard.manifest.ranking),

@@ -17,6 +17,7 @@ from coengage.core.manifest import Manifest
 from coengage.core.results import SimilarItems
 from coengage.core.rows import Rows, compute_offsets
 from coengage.index.formats import USER_IDS
+from coengage.live.feedback.impressions import ImpressionWriter
 from coengage.live.frame_reader import FrameReader
 from coengage.live.frame_writer import FrameWriter
 from coengage.live.writer import LiveWriter
@@ -40,6 +41,11 @@ class LocalEngine:
         for shard in shards:
             load_built_attributes(shard)
         self.writers = [LiveWriter(shard, manifest.event_weights) for shard in shards]
+        self._impression_writers = {
+            shard.number: ImpressionWriter(shard.live.feedback.impressions, durations)
+            for shard in shards
+            if (durations := shard.feedback_options.seen_durations)
+        }
         tables = [writer.tables for writer in self.writers]
         self._mirrors = [
             (FrameWriter(sender), [FrameReader(receiver, shard) for receiver in tables if receiver is not sender])
@@ -128,6 +134,8 @@ class LocalEngine:
                 if own_events := events if shards is None else events.filter(shards == shard):
                     writer.prepare_events(own_events, now_ms, not_before_ms)()
                     writer.tables.merge_counters()
+                    if self._impression_writers:
+                        self._impression_writers[shard].apply_events(own_events, now_ms)
             self._exchange_changes()
 
     def apply_hides(self, hides: pa.Table) -> None:
@@ -147,6 +155,8 @@ class LocalEngine:
             self.set_clock(now_ms)
             for writer in self.writers:
                 writer.apply_deletions(deletions)
+            for impression_writer in self._impression_writers.values():
+                impression_writer.apply_deletions(deletions)
             self._exchange_changes()
 
     def _answer_messages(self, messages: dict[int, bytes]) -> dict[int, bytes]:

@@ -10,6 +10,7 @@ from coengage.jit.types import Array, Bytes, UInt32
 from coengage.live.item_queues import get_queue_id
 from coengage.live.items import find_new_key
 from coengage.retrieval.context import Batch, Context, RequestState
+from coengage.retrieval.feedback import prefetch_feedback, remove_disliked_seeds
 from coengage.retrieval.messages import HEADER_SIZE, MAX_MESSAGE_SIZE, view_message_header
 from coengage.retrieval.profiles import find_profiles, get_home_cluster
 from coengage.retrieval.requests import (
@@ -71,6 +72,8 @@ def open_batch(context: Context, batch: Batch, message: Bytes) -> None:
     for start in range(0, batch.request_count, len(context.lookups)):
         lookups = context.lookups[: batch.request_count - start]
         user_ids = user_ids[find_profiles(context.graph, context.live, user_ids, lookups, batch.profiles[start:]) :]
+    if context.live.feedback.is_used:
+        prefetch_feedback(context.user_feedback, context.live, batch.profiles[: batch.request_count])
     batch.peer_new_ids = message[:0]
 
 
@@ -152,6 +155,11 @@ def _choose_queue_seeds(context: Context, request: RequestState, seeds: Array[Qu
 def _append_user_seeds(context: Context, request: RequestState, seeds: Array[Seed], listed_count: int) -> int:
     """Append the user's seeds to the first `listed_count` of `seeds`, and return the number of all."""
     end = listed_count + select_seeds(context.seed_selector, context.live, request.profile, seeds[listed_count:])
+    if context.live.feedback.is_used:
+        user, selector = context.user_feedback, context.seed_selector
+        end = listed_count + remove_disliked_seeds(
+            user, context.live, request.profile, selector, seeds[listed_count:end]
+        )
     if listed_count + request.new_seed_count != 0:
         user_weight = 0.0
         for row in range(listed_count, end):

@@ -19,6 +19,7 @@ from coengage.index.shard_files import ShardFiles
 from coengage.index.tables import Table
 from coengage.jit.memory import map_huge_pages, touch_resident_pages
 from coengage.jit.types import Array, Bytes, UInt8, UInt32
+from coengage.live.feedback.state import NO_FEEDBACK, FeedbackOptions
 from coengage.live.items import write_new_ids
 from coengage.live.state import map_live_state
 from coengage.retrieval.graph import create_graph
@@ -41,12 +42,15 @@ class Shard:
         *,
         pool_window: float = 900.0,
         live_limits: LiveLimits = _DEFAULT_LIVE_LIMITS,
+        feedback: FeedbackOptions = NO_FEEDBACK,
     ) -> None:
         """Processes share the live state by passing the same, initially empty `live_path` and the same options."""
-        self.manifest, self.number = manifest, number
+        self.manifest, self.number, self.feedback_options = manifest, number, feedback
         self.files = ShardFiles(manifest, number, files_path)
         self.graph = create_graph(self.files)
-        self.live, self._live_regions = map_live_state(self.files, number, live_path, pool_window, live_limits)
+        self.live, self._live_regions = map_live_state(
+            self.files, number, live_path, pool_window, live_limits, feedback
+        )
         self.output = map_huge_pages(_OUTPUT_CAPACITY)
         self.output_bytes: Bytes = Array(UInt8, self.output)
 

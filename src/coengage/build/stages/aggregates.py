@@ -28,6 +28,7 @@ from coengage.events.schema import (
     concatenate_events,
     select_event_columns,
 )
+from coengage.events.type_values import remove_event_types
 from coengage.events.values import append_values
 from coengage.graph.bit_packing import unpack_arrays
 from coengage.graph.event_sets import (
@@ -66,6 +67,7 @@ class LogRows(NamedTuple):
     after_offset: int = -1  # The aggregates already have the rows up to this offset.
     id_bytes: int = 0  # An estimate of the summed lengths of all user and item IDs.
     readers: Sequence[Callable[[range], Iterator[pa.Table]]] = ()  # Like `read_rows`, for runs of the segments.
+    omitted_types: Collection[str] = ()
 
 
 class _PartFile(NamedTuple):
@@ -144,7 +146,8 @@ def _read_log(rows: LogRows, slots: range, row_filter: RowFilter, totals: NDArra
             totals[0] += np.bincount(segments, minlength=len(last_offsets)).astype(np.uint64)
             np.add.at(totals[1], segments, hash_events(table))
         is_new = offsets > rows.after_offset
-        yield select_event_columns(row_filter(table if is_new.all() else table.filter(is_new)), _COLUMNS)
+        table = remove_event_types(table if is_new.all() else table.filter(is_new), rows.omitted_types)
+        yield select_event_columns(row_filter(table), _COLUMNS)
 
 
 def _concatenate_tables(tables: Sequence[pa.Table]) -> pa.Table:

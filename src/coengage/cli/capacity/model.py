@@ -18,12 +18,15 @@ from coengage.build.pipeline import MIN_EARLY_TRAINING_NODES, STAGE_SHARES
 from coengage.build.plan import BYTES_PER_REFERENCE, derive_event_budget, derive_user_budget, get_partition_count
 from coengage.build.stages.indexes import TRENDING_ITEM_COUNT
 from coengage.config import Config
+from coengage.config.events import get_expiry_step
 from coengage.core.buffer_sizes import choose_buffer_sizes
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.memory_division import BUILD_FILL, BUILD_MARGIN, TOLERANCE, MemoryDivision, divide_memory
 from coengage.core.slots import SLOT_COUNT
 from coengage.index.histories import HISTORY_LIMIT
 from coengage.index.lists import WORD_SIZE
+from coengage.live.feedback.lists import BLOCK_CAPACITY, BYTES_PER_BLOCK
+from coengage.live.feedback.state import estimate_index_bytes
 from coengage.live.frame_writer import RECEIVED_BYTES_PER_SECOND
 from coengage.live.pool import PROTECTED_SECONDS
 from coengage.live.version_size import estimate_table_bytes
@@ -55,6 +58,7 @@ _INGEST_SECONDS_PER_EVENT = 1.2e-6
 _IDLE_SERVER_CORES = 0.01
 _POOL_ENTRY_BYTES, _MAX_POOL_ENTRIES_PER_CLUSTER = 12, 1024  # Every server has the cluster queues of all shards.
 _RING_BYTES_PER_EVENT, _PARTIAL_BLOCK_BYTES = 31, 28  # Counted from the blocks' layout, for skewed users.
+_IMPRESSIONS_PER_STEP = 30  # An assumption: those of a user that expire together. Their last block is half empty.
 _PROCESS_BYTES = 210e6
 _BYTES_PER_ATTRIBUTE = 4  # Per item. A category takes about 1, and a seller about 6.
 # Measured: see journal/decisions/publication/overlapped-load.md.
@@ -73,6 +77,17 @@ class Workload:
     has_archive: bool = False
     min_event_count: float = 0  # That the graph must hold.
     attribute_count: int = 0
+    impressions_per_second: float = 0  # Besides the events.
+    seen_seconds: float = SECONDS_PER_DAY
+
+    @property
+    def row_rate(self) -> float:
+        """Of the log."""
+        return self.events_per_second + self.impressions_per_second
+
+    @property
+    def rows_per_event(self) -> float:
+        return self.row_rate / self.events_per_second if self.events_per_second else 1
 
 
 @dataclass(frozen=True)
@@ -117,7 +132,14 @@ class Scenario:
     @cached_property
     def memory(self) -> MemoryDivision:
         limit, process_bytes = int(self.machine.memory_bytes), int(_PROCESS_BYTES * (2 + self.layout.process_count))
-        return divide_memory(limit, process_bytes + choose_buffer_sizes(limit).declared_bytes)
+        process_bytes += choose_buffer_sizes(limit).declared_bytes
+        return divide_memory(limit, process_bytes, None, self.impression_ring_bytes * self.resident_version_count)
+
+    @property
+    def impression_ring_bytes(self) -> int:
+        seconds = self.workload.seen_seconds + get_expiry_step(self.workload.seen_seconds)
+        impression_count = self.workload.impressions_per_second * self.shard_share * seconds
+        return round(BYTES_PER_BLOCK * impression_count * (1 / BLOCK_CAPACITY + 0.5 / _IMPRESSIONS_PER_STEP))
 
     @property
     def resident_version_count(self) -> int:
@@ -126,9 +148,9 @@ class Scenario:
 
     @cached_property
     def table_bytes(self) -> int:
-        return estimate_table_bytes(
-            int(self.workload.user_count), int(self.workload.item_count), self.layout.shard_count
-        )
+        user_count, item_count = int(self.workload.user_count), int(self.workload.item_count)
+        index_bytes = estimate_index_bytes(item_count) if self.workload.impressions_per_second else 0
+        return estimate_table_bytes(user_count, item_count, self.layout.shard_count) + index_bytes
 
     @property
     def file_memory(self) -> int:
@@ -261,7 +283,7 @@ class Scenario:
     @cached_property
     def stage_seconds(self) -> float:
         """The storage nodes send the log, the partitioned stages run, and training outlasts some of them."""
-        log_bytes = self.read_event_count * LOG_BYTES_PER_EVENT
+        log_bytes = self.read_event_count * self.workload.rows_per_event * LOG_BYTES_PER_EVENT
         log_seconds = log_bytes / (self.layout.storage_count * self.machine.network_bytes_per_second)
         dispatch_seconds = _PARTITIONED_STAGE_COUNT * self.partition_count / _DISPATCHED_TASKS_PER_SECOND
         parallel_seconds = max(self.estimate("parallel_seconds"), dispatch_seconds)
@@ -354,7 +376,8 @@ class Scenario:
         resident_bytes = self.version_bytes + self.pool_entry_bytes
         current_bytes = resident_bytes + min(self.live_event_bytes, self.live_event_limit)
         next_bytes = resident_bytes + min(self.estimate_ring_bytes(self.build_seconds), self.live_event_limit)
-        return self.memory.process_bytes + current_bytes + (0 if self.is_swapped else next_bytes)
+        own_bytes = self.memory.process_bytes + self.impression_ring_bytes
+        return own_bytes + current_bytes + (0 if self.is_swapped else next_bytes)
 
     @property
     def running_event_count(self) -> float:
@@ -388,7 +411,7 @@ class Scenario:
     @property
     def serving_cores(self) -> float:
         """The mean of all server and storage processes."""
-        ingest_cores = self.workload.events_per_second * _INGEST_SECONDS_PER_EVENT
+        ingest_cores = self.workload.row_rate * _INGEST_SECONDS_PER_EVENT
         return self.request_cores + self.main_process_cores + ingest_cores + self.estimate("storage_cores")
 
 
@@ -425,7 +448,7 @@ def _get_storage_terms(scenario: Scenario) -> Terms:
     storage_count = scenario.layout.storage_count
     return {
         "storage_nodes": storage_count,
-        "stored_events": storage_count * scenario.workload.events_per_second,
+        "stored_events": storage_count * scenario.workload.row_rate,
         "servers": scenario.layout.server_count,
     }
 

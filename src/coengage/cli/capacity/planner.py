@@ -66,6 +66,7 @@ class CapacityPlan:
     resident_version_count: int
     live_memory: int  # What a version's live events need.
     live_memory_limit: int  # The size of a version's ring.
+    impression_memory: int
     refresh_seconds: float
     history_event_count: int
     event_budget: int
@@ -109,8 +110,8 @@ def _plan_storage(scenario: Scenario) -> RolePlan:
     event_count = workload.history_event_count
     if workload.has_archive:
         event_count = min(event_count, workload.events_per_second * _UNARCHIVED_SECONDS)
-    log_bytes = event_count * LOG_BYTES_PER_EVENT
-    write_rate = workload.events_per_second * _WRITTEN_LOG_BYTES_PER_EVENT + log_bytes / LogConfig().erasure_period
+    log_bytes = event_count * workload.rows_per_event * LOG_BYTES_PER_EVENT
+    write_rate = workload.row_rate * _WRITTEN_LOG_BYTES_PER_EVENT + log_bytes / LogConfig().erasure_period
     disk_bytes = log_bytes * _LOG_SPACE_FACTOR + _FIXED_STORAGE_BYTES
     return RolePlan(scenario.layout.storage_count, round(disk_bytes), round(write_rate * SECONDS_PER_DAY))
 
@@ -154,6 +155,7 @@ def _describe_scenario(scenario: Scenario) -> CapacityPlan:
         scenario.resident_version_count,
         round(scenario.live_event_bytes),
         round(scenario.live_event_limit),
+        scenario.impression_ring_bytes * (1 if scenario.is_swapped else 2),
         workload.refresh_seconds,
         round(workload.history_event_count),
         round(scenario.event_budget),

@@ -159,7 +159,7 @@ class Archiver:
         if await read_restore_state(self._etcd):  # The backup may be larger than the storage disks.
             retained_offset = catalog.revision
         now_ms = (await self._clock.read_time()).expiry_ms
-        replay_start_ms = now_ms - 1000 * self._config.serving.pool_window
+        replay_start_ms = now_ms - 1000 * max(self._config.serving.pool_window, self._config.events.get_seen_window())
 
         def is_covered(segment: Segment) -> bool:
             is_replayed = segment.holds_live_events and segment.acknowledged_at >= replay_start_ms

@@ -62,23 +62,24 @@ class ItemRecords:
 
     def write_files(self, directory: Path) -> dict[str, FileReference]:
         """Return a file for each record type that has rows."""
-        files = {}
-        for record_type in self._tables:
-            if rows := self._get_rows(record_type):
-                pq.write_table(rows.replace_schema_metadata(_FORMAT_METADATA), sink := pa.BufferOutputStream())
-                content = [memoryview(sink.getvalue())]
-                file = describe_file("", content)
-                name = f"{record_type}s-{file.checksum}.parquet"
-                write_atomically(directory / name, content)
-                files[record_type.value] = FileReference(name, file.size, file.checksum)
-        return files
+        tables = {record_type.value: self._get_rows(record_type) for record_type in self._tables}
+        return {name: write_record_file(directory, name, rows) for name, rows in tables.items() if rows}
 
     def _get_rows(self, record_type: RecordType) -> pa.Table:
         return pa.concat_tables(self._tables[record_type][:])
 
 
+def write_record_file(directory: Path, record_name: str, rows: pa.Table) -> FileReference:
+    pq.write_table(rows.replace_schema_metadata(_FORMAT_METADATA), sink := pa.BufferOutputStream())
+    content = [memoryview(sink.getvalue())]
+    file = describe_file("", content)
+    name = f"{record_name}s-{file.checksum}.parquet"
+    write_atomically(directory / name, content)
+    return FileReference(name, file.size, file.checksum)
+
+
 def read_record_file(path: Path, content: bytes) -> pa.Table:
-    """Decode the `content` of a file of `ItemRecords.write_files`."""
+    """Decode the `content` of a file of `write_record_file`."""
     rows = pq.ParquetFile(pa.BufferReader(content)).read()
     if rows.schema.metadata != _FORMAT_METADATA:
         raise CorruptFileError(f"{path} has a format that this release does not read")

@@ -42,7 +42,8 @@ def get_max_age(config: Config) -> float | None:
     retention, history_window = config.log.retention, config.build.history_window
     if retention is None or history_window is None:
         return None
-    return max(retention, history_window * (1 + 1 / EPOCHS_PER_WINDOW), config.serving.pool_window)
+    replayed_ages = config.serving.pool_window, config.events.get_seen_window()
+    return max(retention, history_window * (1 + 1 / EPOCHS_PER_WINDOW), *replayed_ages)
 
 
 def select_expired_segments(window: Window | None, segments: Sequence[Segment]) -> list[Segment]:

@@ -31,6 +31,12 @@ class PollHistory:
         history.local_clock = SteadyClock(unix_time - read_clock())
         return history
 
+    def copy_with_min_age(self, min_age: float) -> Self:
+        """Return a history that shares the polls, and whose windows span at least `min_age` seconds."""
+        history = copy.copy(self)
+        history._max_age = max(self._max_age, min_age)
+        return history
+
     def record_poll(self, revision: int, started_at: float) -> None:
         self._polls.append((revision, started_at))
         self._remove_expired_polls()

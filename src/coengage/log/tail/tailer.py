@@ -52,8 +52,8 @@ class LogTailer:
         self._history = await self._history.copy_with_cluster_time()
         return self._history.local_clock
 
-    def subscribe(self, slots: range, log_offset: int, attribute_offset: int = 0) -> Subscription:
-        """Subscribe to the events above `log_offset` or within the pool window, and to the later attribute records."""
+    def subscribe(self, slots: range, log_offset: int, attribute_offset: int = 0, window: float = 0) -> Subscription:
+        """Subscribe to the events above `log_offset` or within `window` or the pool window, and to later attributes."""
         storage_nodes = self._config.cluster.storage_nodes
         read_bytes = choose_buffer_sizes(self._config.serving.compute_memory_limit(read_memory_limit())).log_read_bytes
         read_ahead = max(min(read_core_count() // 2, int(read_bytes // _MIN_READ_AHEAD_BYTES), _MAX_READ_AHEAD), 1)
@@ -72,7 +72,7 @@ class LogTailer:
             tombstones,
             AttributeTail(record_reader, attribute_offset),
             log_offset,
-            self._history,
+            self._history.copy_with_min_age(window) if window else self._history,
             self._config.serving.pool_window,
             read_ahead,
         )

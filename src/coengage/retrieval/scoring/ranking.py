@@ -17,6 +17,7 @@ from coengage.retrieval.attributes.conditions import are_conditions_current, get
 from coengage.retrieval.attributes.matching import admit_entries, copy_popular_candidates
 from coengage.retrieval.completeness import lacks_records
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
+from coengage.retrieval.feedback import forget_feedback, remove_unstaged_keys, stage_feedback
 from coengage.retrieval.planning import resolve_added_items
 from coengage.retrieval.profiles import has_lost_events
 from coengage.retrieval.requests import ALL_SOURCES, DEFAULT_COUNT, FALLBACK
@@ -69,9 +70,14 @@ def _stage_exclusions(context: Context, request: RequestState) -> None:
 
 @compile_helper
 def _sum_candidates(context: Context, request: RequestState) -> None:
-    candidate_end = context.accumulator.end
+    accumulator, live, candidate_end = context.accumulator, context.live, context.accumulator.end
     _stage_exclusions(context, request)
-    sum_entries(context.accumulator, candidate_end)
+    if live.feedback.is_used:
+        table, exclude_seen = context.graph.item_lists, request.options.exclude_seen
+        stage_feedback(context.user_feedback, live, table, request.profile, exclude_seen, accumulator, candidate_end)
+    sum_entries(accumulator, candidate_end)
+    if live.feedback.is_used:
+        remove_unstaged_keys(context.user_feedback, accumulator)
 
 
 @compile_helper
@@ -258,6 +264,7 @@ def _append_tiers(context: Context, request: RequestState) -> None:
 @compile_helper
 def rank_request(context: Context, request: RequestState) -> None:
     conditions, is_ranked, request.is_degraded = context.conditions, False, False
+    forget_feedback(context.user_feedback)
     while not is_ranked:
         request.entry_budget, request.used_budget, request.result_count = context.ranking.entry_budget, 0, 0
         clear_head_queue(context.head_queue)

@@ -50,6 +50,7 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     last_epoch = last_time_ms // cut.epoch_ms if cut.epoch_ms else None
     lifetimes = cut.config.events.get_lifetimes()
     rule = RetentionRule(cut.cut_time_ms, lifetimes, cut.epoch_ms, cut.first_epoch, last_epoch, cut.window.after_offset)
+    rule = replace(rule, omitted_types=(*cut.config.events.seen_durations,))
     if (
         previous is None
         or previous.rule.epoch_ms != rule.epoch_ms
@@ -69,7 +70,7 @@ def _adopt_aggregates(previous: StoredAggregates | None, cut: LogCut, published_
     evicted = {
         name: count for name, count in previous.evicted_type_counts.items() if name not in cut.config.events.weights
     }
-    if evicted != previous.evicted_type_counts:
+    if evicted != previous.evicted_type_counts or {*previous.rule.omitted_types} - {*rule.omitted_types}:
         previous = _mark_unread(previous)
     return replace(previous, rule=rule, evicted_type_counts=evicted)
 

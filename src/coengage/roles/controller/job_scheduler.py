@@ -9,7 +9,6 @@ from typing import NoReturn
 import structlog
 
 from coengage.config import Config
-from coengage.config.events import list_engagement_types
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks, wait_for_event
@@ -51,7 +50,7 @@ class JobScheduler:
         self._leadership = leadership
         self._switch_driver = switch_driver
         self._runner = runner
-        self._used_types = set(list_engagement_types(config.events.weights))
+        self._used_types = {name for name, weight in config.events.weights.items() if weight != 0}
         self._shard_count = switch_driver.switch.next_shard_count = config.serving.shards
         self._get_cut_interval = partial(
             get_cut_interval, config.build.refresh_interval, config.build.freshness_deadline

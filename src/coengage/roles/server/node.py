@@ -49,6 +49,7 @@ from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.peer import SHARD_PORT_OFFSET
 from coengage.roles.server.versions.allocator import SharedFileAllocator
 from coengage.roles.server.versions.build_requests import monitor_live_state
+from coengage.roles.server.versions.feedback_loader import FeedbackLoader
 from coengage.roles.server.versions.reconciler import VersionReconciler
 from coengage.roles.server.versions.state import SharedServingState
 from coengage.roles.server.versions.version_loader import VersionLoader
@@ -65,7 +66,9 @@ def declare_memory(config: Config, request_process_count: int) -> MemoryDivision
     """Measure this process, whose imports are those of the ingest process and of a request process too."""
     process_bytes = (2 + request_process_count) * (read_private_memory() + _LATER_PROCESS_BYTES)
     limit = config.serving.compute_memory_limit(read_memory_limit())
-    memory = divide_memory(limit, process_bytes + choose_buffer_sizes(limit).declared_bytes, config.serving.live_memory)
+    process_bytes += choose_buffer_sizes(limit).declared_bytes
+    impression_bytes = config.serving.compute_impression_memory(limit) if config.events.seen_durations else 0
+    memory = divide_memory(limit, process_bytes, config.serving.live_memory, impression_bytes)
     _logger.info(
         "memory divided",
         **{f"{name.removesuffix('_bytes')}_mib": size >> 20 for name, size in memory._asdict().items()},
@@ -118,7 +121,8 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
 
         shards, pool = ShardClient(config, metrics), ProcessPool(settings)
         resources = FeedResources(config.events.weights, node_state.clock, pacer, shards, live_tables, session, tasks)
-        host = VersionLoader(config.serving, pool, tailer, resources, allocator, memory)
+        feedback = FeedbackLoader(config.events, etcd, tailer, allocator, memory, tasks)
+        host = VersionLoader(config.serving, pool, tailer, resources, allocator, memory, feedback)
         pacer.count_delayed_responses = lambda: metrics.read_totals().count_delayed_responses()
         pacer.is_log_late = lambda: host.is_log_late(serving_state.read().version)
         pacer.is_serving = lambda: serving_state.read().version in host.versions
@@ -153,7 +157,7 @@ async def _run_server(config: Config, config_path: Path, stop_requested: asyncio
             config,
             "server",
             lambda: pool.get_fault() or ingest.get_fault(),
-            get_warning=lambda: reconciler.describe_slow_load() or degradation.get_warning(),
+            get_warning=lambda: reconciler.describe_slow_load() or degradation.get_warning() or feedback.get_warning(),
             memory_limit=memory.limit,
             graph_memory=memory.graph_bytes,
         )

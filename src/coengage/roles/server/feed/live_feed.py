@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
@@ -43,16 +44,21 @@ class LiveFeed:
         # They are fair, which keeps the order.
         self._prepare_lock, self._user_lock, self._write_lock = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
         self._is_active = asyncio.Event()
+        self._impressions, self._applied_at = resources.impressions, 0.0
         self.exchange = TableExchange(loaded, resources, self._writer.tables, self._write)
 
     def pause(self) -> None:
         """Stop the streams, and block the next call of `apply_chunk`."""
         self._is_active.clear()
+        if self._impressions:
+            self._impressions.listeners.discard(self._publish_applied_time)
         self.exchange.pause()
 
     def resume(self, version: int) -> None:
         """Continue with the peers of `version`, which must have the same graph."""
         self._is_active.set()
+        if self._impressions:
+            self._impressions.listeners.add(self._publish_applied_time)
         self.exchange.resume(version)
 
     def has_inexact_removal(self) -> bool:
@@ -63,12 +69,14 @@ class LiveFeed:
         loaded, live = self._loaded, self._loaded.local_shard.live
         if self._writer.tables.is_obsolete:
             yield "the log no longer has some deletions or events after this version's cut"
+        elif loaded.is_lagging() and self._impressions and self._impressions.applied_at < self._applied_at:
+            yield "the impressions of events.seen_durations are not yet read from the log"
         elif loaded.is_lagging():
             yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
         if live.status.has_unknown_types:
             yield "the log has events of a type that events.weights lacks on this server, or lacked in this build"
         if live.status.has_dropped_events:
-            yield "events were dropped, because the IDs of new and hidden items fill the live memory"
+            yield "events were dropped, because dislikes, or the IDs of new and hidden items, fill the live memory"
         if self.fill_monitor.has_lost_events():
             yield "some users' oldest events since the cut were overwritten, because the events fill the live memory"
         if live.attributes.totals.incomplete_attributes or live.attributes.totals.has_dropped_names:
@@ -114,8 +122,14 @@ class LiveFeed:
         self._writer.set_clock(self._clock.get_time_ms())
         await self.exchange.finish_read(chunk.offset, read_at)
         # An obsolete version counts as lagging, so that its reads go to other servers or get the flag.
-        self._loaded.set_applied_time(max(read_at - 2 * self._loaded.max_lag, 1e-9) if chunk.is_obsolete else read_at)
+        self._applied_at = max(read_at - 2 * self._loaded.max_lag, 1e-9) if chunk.is_obsolete else read_at
+        self._publish_applied_time()
         self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - read_at))
+
+    def _publish_applied_time(self) -> None:
+        """The version lags while the server's impressions do."""
+        limit = max(self._impressions.applied_at, 1e-9) if self._impressions else math.inf
+        self._loaded.set_applied_time(min(self._applied_at, limit))
 
     async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:
         """Call `write` after all earlier ones, even if this is cancelled."""

@@ -13,6 +13,7 @@ from coengage.core.clock import read_clock
 from coengage.core.manifest import Manifest
 from coengage.core.memory_division import LiveLimits
 from coengage.core.rows import Buffer
+from coengage.live.feedback.state import NO_FEEDBACK, FeedbackOptions
 from coengage.retrieval.completeness import CompletenessCheck
 from coengage.retrieval.engine import Engine
 from coengage.retrieval.replies import answer_message
@@ -39,6 +40,7 @@ class VersionLocation(NamedTuple):
     # changes of all shards have reached.
     freshness_path: Path
     live_limits: LiveLimits = LiveLimits()
+    feedback: FeedbackOptions = NO_FEEDBACK
 
 
 class LoadedVersion:
@@ -53,6 +55,7 @@ class LoadedVersion:
             files.live_path,
             pool_window=config.pool_window,
             live_limits=files.live_limits,
+            feedback=files.feedback,
         )
         self.applied_at = map_shared_file(files.freshness_path).cast("d")
         self.max_lag = config.pool_max_lag

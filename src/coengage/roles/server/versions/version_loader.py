@@ -15,11 +15,13 @@ from coengage.core.tasks import cancel_tasks, run_to_completion
 from coengage.live.version_size import estimate_version_bytes
 from coengage.log.tail.subscription import Subscription
 from coengage.log.tail.tailer import LogTailer
+from coengage.roles.server.feed.impression_feed import ImpressionFeed
 from coengage.roles.server.feed.live_feed import LiveFeed
 from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.processes.process_pool import ProcessPool
 from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.versions.allocator import SharedFileAllocator
+from coengage.roles.server.versions.feedback_loader import FeedbackLoader
 from coengage.roles.server.versions.loaded_version import (
     FRESHNESS_BYTES,
     LoadedVersion,
@@ -52,11 +54,12 @@ class VersionLoader:
         resources: FeedResources,
         allocator: SharedFileAllocator,
         memory: MemoryDivision,
+        feedback: FeedbackLoader | None = None,
     ) -> None:
         self.versions: dict[int, LoadedVersion] = {}
         self._config, self._request_processes, self._tailer = config, request_processes, tailer
         self._resources, self._allocator, self._memory = resources, allocator, memory
-        self._shards, self._tasks = resources.shards, resources.tasks
+        self._shards, self._tasks, self._feedback = resources.shards, resources.tasks, feedback
         self._image_paths: dict[int, Path] = {}  # By version.
         self._live_files: dict[Path, _LiveFiles] = {}
         self._feeds: dict[Path, LiveFeed] = {}
@@ -77,15 +80,21 @@ class VersionLoader:
         live = self._live_files[image_path]
         limits = self._memory.get_live_limits(estimate_version_bytes(manifest, shard))
         files = VersionLocation(version, manifest, shard, image_path, live.state.path, live.freshness.path, limits)
+        impressions = None
+        if self._feedback:
+            options, impressions = await self._feedback.open_feedback(image_path, manifest, shard, clock)
+            files = files._replace(feedback=options)
         # A cancelled thread would keep the version mapped, and so would the traceback of the cancellation.
-        await run_to_completion(self._open_version(files, live.clock))
+        await run_to_completion(self._open_version(files, live.clock, impressions))
 
-    async def _open_version(self, files: VersionLocation, clock: SteadyClock) -> None:
+    async def _open_version(
+        self, files: VersionLocation, clock: SteadyClock, impressions: ImpressionFeed | None
+    ) -> None:
         version, image_path = files.version, files.files_path
         if image_path not in self._feeds:
             # This process goes first, so that the request processes find the kernels in the disk cache.
             writable = await open_version(files, self._config)
-            resources = self._resources._replace(clock=clock)
+            resources = self._resources._replace(clock=clock, impressions=impressions)
             self._feeds[image_path] = await asyncio.to_thread(LiveFeed, writable, resources)
         self._image_paths[version] = image_path
         self._feeds[image_path].exchange.accept_subscribers(version)  # A peer that gets 404 does not wait for it.
@@ -127,6 +136,8 @@ class VersionLoader:
             )
 
     async def release_live_state(self, image_path: Path) -> None:
+        if self._feedback:
+            self._feedback.release_feedback(image_path)
         if live := self._live_files.pop(image_path, None):
             live.freshness.close()
             self._allocator.release_file(live.state)
