@@ -1,7 +1,8 @@
 """One shard's part of the shared tables, at the size of a large graph, without files, a log or a network.
 
 A sender applies skewed activities in simulated time, and a receiver applies its frames once for every other shard.
-Each line has the CPU cores and bytes that one server needs. The last one is a snapshot for a new subscriber.
+Each line has the CPU cores and bytes that one server needs. The tables' bytes are before compression.
+The last line is a snapshot for a new subscriber.
 """
 
 import contextlib
@@ -11,7 +12,6 @@ from collections import Counter
 from types import SimpleNamespace
 
 import click
-import msgspec
 import numpy as np
 import psutil
 
@@ -23,9 +23,10 @@ from coengage.evaluation.synthetic import Population
 from coengage.index.encoded_ids import encode_ids
 from coengage.jit.types import Array, UInt8, UInt32, get_dtype
 from coengage.live.activities import FIRST_OF_PAIR, KEYS_PER_ACTIVITY, Activity
+from coengage.live.frame_encoding import decode_frame, encode_frame
 from coengage.live.frame_reader import FrameReader
 from coengage.live.frame_writer import FrameWriter
-from coengage.live.frames import Frame, intern_new_ids
+from coengage.live.frames import intern_new_ids
 from coengage.live.state import map_live_state
 from coengage.live.table_writer import TableWriter
 from coengage.roles.server.runtime.shared_memory import SharedFile
@@ -69,7 +70,8 @@ def draw_activities(generator, population, tables, count, seconds, active_share)
     activities["cluster"] = (hashes >> 20) % tables.shard.files.cluster_count
     activities["acknowledged_at"] = activities["event_time"] = START_TIME + seconds
     activities["number"] = tables.activity_count + np.arange(count)
-    activities["flags"], activities["pool_level"], activities["count_level"] = FIRST_OF_PAIR, 64, 194
+    activities["flags"], activities["count_level"] = FIRST_OF_PAIR, 194
+    activities["pool_level"] = np.minimum(8 + (hashes >> 8) % 128, 64)  # Half of the users have full influence.
     return Array(Activity, activities), Array(UInt32, keys.astype(np.uint32))
 
 
@@ -101,7 +103,7 @@ def main(node_count, shard_count, rate, active_share, total_seconds, report_seco
         )
         new_ids = encode_ids(Rows.from_buffers([b"new-item-%011d" % number for number in range(NEW_ITEM_COUNT)]))
         intern_new_ids(sender.shard.live.items, Array(UInt8, new_ids), Array.convert(UInt32, np.zeros(NEW_ITEM_COUNT)))
-        frames, decoder = FrameWriter(sender), msgspec.msgpack.Decoder(Frame)
+        frames = FrameWriter(sender)
         readers = [FrameReader(receiver, shard) for shard in range(shard_count) if shard != 1]
         for step in range(total_seconds * FRAMES_PER_SECOND):
             seconds, count = step // FRAMES_PER_SECOND, rate // shard_count // FRAMES_PER_SECOND
@@ -114,10 +116,10 @@ def main(node_count, shard_count, rate, active_share, total_seconds, report_seco
                 sender.merge_counters()
             with count_time(totals, "sender_cores"):
                 sections, _ = frames.collect_changes(step / FRAMES_PER_SECOND)
-                message = msgspec.msgpack.encode(frames.create_frame(step, sections))
+                message = encode_frame(frames.create_frame(step, sections))
             with count_time(totals, "receiver_cores"):
                 for reader in readers:
-                    reader.apply_frame(decoder.decode(message))
+                    reader.apply_frame(decode_frame(message))
             totals["received_mb"] += len(readers) * len(message) / 1e6
             for section in sections:
                 totals[f"{TABLE_NAMES[section.table]}_mb"] += len(readers) * section.get_size() / 1e6
@@ -126,13 +128,10 @@ def main(node_count, shard_count, rate, active_share, total_seconds, report_seco
                 totals.clear()
         readers[0].start_generation()
         with count_time(totals, "sender_seconds"):
-            messages = [
-                msgspec.msgpack.encode(frames.create_frame(0, [section], True))
-                for section in frames.generate_snapshot()
-            ]
+            messages = [encode_frame(frames.create_frame(0, [section], True)) for section in frames.generate_snapshot()]
         for message in messages:
             with count_time(totals, "receiver_seconds"):
-                readers[0].apply_frame(frame := decoder.decode(message), readers[0].generation)
+                readers[0].apply_frame(frame := decode_frame(message), readers[0].generation)
             totals[f"{TABLE_NAMES[frame.sections[0].table]}_mb"] += len(message) / 1e6
         print_report(totals, 1, snapshot_sections=len(messages))
 

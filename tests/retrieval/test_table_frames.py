@@ -8,9 +8,10 @@ import pytest
 
 from coengage.core.rows import Rows
 from coengage.live import counter_parts, frame_writer
+from coengage.live.frame_encoding import decode_frame, encode_frame
 from coengage.live.frame_reader import FrameReader
 from coengage.live.frame_writer import FrameWriter
-from coengage.live.frames import Frame
+from coengage.live.frames import COUNTER_PARTS, POOL, Frame, Section
 from coengage.live.pool import get_shard_stripes
 from coengage.live.writer import LiveWriter
 from coengage.retrieval.shard import Shard, read_bits
@@ -33,9 +34,7 @@ class Server:
         self.writer.tables.merge_counters()
 
     def encode_frame(self, sections, is_snapshot=False):
-        return msgspec.msgpack.decode(
-            msgspec.msgpack.encode(self.frames.create_frame(0, sections, is_snapshot)), type=Frame
-        )
+        return decode_frame(encode_frame(self.frames.create_frame(0, sections, is_snapshot)))
 
     def collect_changes(self, max_bytes=1 << 40):
         sections, has_more = [], True
@@ -164,6 +163,17 @@ def test_item_without_a_counter_part_stays_while_it_has_live_events(tmp_path, mo
     keys, live = np.arange(2, dtype=np.uint32), server.shard.live
     assert server.shard.read_item_ids(keys[read_bits(live.items.blocked.values, keys)]) == ITEM_IDS[: not kept_count]
     assert not live.status.has_inexact_removal
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 17, 5000])
+def test_encoding_keeps_any_values_and_rows(row_count):
+    def draw_bytes(width):
+        return memoryview(generator.bytes(width * row_count))
+
+    generator = np.random.default_rng(row_count)
+    sections = [Section(POOL, draw_bytes(8), draw_bytes(4), 1, draw_bytes(3)), Section(COUNTER_PARTS, draw_bytes(32))]
+    frame = Frame(1, 2, True, 3, sections)
+    assert msgspec.msgpack.encode(decode_frame(encode_frame(frame))) == msgspec.msgpack.encode(frame)
 
 
 @pytest.mark.parametrize("shard_count", [1, 3, 10, 16, 20, 256])

@@ -18,6 +18,7 @@ from coengage.live.changes import take_changes
 from coengage.live.counter_parts import add_counts, merge_own_rows, store_parts, subtract_counts
 from coengage.live.counters import load_item_counts
 from coengage.live.event_columns import intern_event_items, resolve_events
+from coengage.live.frame_encoding import join_planes, split_planes
 from coengage.live.frames import intern_new_ids
 from coengage.live.item_queue_updates import add_queue_entries, remove_queue_entries
 from coengage.live.items import write_new_ids
@@ -37,7 +38,7 @@ from coengage.retrieval.response_writer import write_responses
 from coengage.retrieval.result_messages import read_results, write_results
 from coengage.retrieval.routing import PACKED_REQUEST, route_requests
 
-_WORD_KERNELS = load_words, store_words, load_groups, replace_groups, shift_times
+_WORD_KERNELS = load_words, store_words, load_groups, replace_groups, shift_times, split_planes, join_planes
 _REMOVAL_KERNELS = count_item_users, store_removed_words, update_orphans
 # The groups take similar times to compile.
 KERNEL_GROUPS: tuple[tuple[Any, ...], ...] = (

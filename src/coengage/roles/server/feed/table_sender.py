@@ -17,6 +17,7 @@ from aiohttp import web
 
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.core.tasks import cancel_tasks, wait_for_event
+from coengage.live.frame_encoding import encode_frame
 from coengage.live.frame_writer import FrameWriter
 from coengage.live.frames import Frame
 from coengage.live.table_writer import TableWriter
@@ -24,7 +25,7 @@ from coengage.live.table_writer import TableWriter
 TABLES_PATH = "/v1/live-tables"
 START_MESSAGE, URGENT_START_MESSAGE = "start", "start urgently"
 KEEP_MESSAGE, _NEED_TIMEOUT = "keep", 2.0  # A subscriber repeats it while it receives another replica's snapshot.
-_PACED_BYTES_PER_SECOND = 45e6  # Of the snapshots of all shards together.
+_PACED_BYTES_PER_SECOND = 60e6  # Of the snapshots of all shards together, before compression.
 CONNECT_TIMEOUT = 2.0
 _MAX_QUEUED_BYTES, _MAX_QUEUED_FRAMES = 128 << 20, 1000  # A subscriber that is further behind needs another snapshot.
 MAX_INLINE_BYTES = 200_000  # Of a frame. That is under 1 ms of work.
@@ -121,7 +122,7 @@ class TableSender:
             return
         self.subscribers.add(subscriber := _Subscriber(socket, transport))
         if self._header:
-            subscriber.frames.append(msgspec.msgpack.encode(self._header))
+            subscriber.frames.append(encode_frame(self._header))
         try:
             await socket.send_str(str(self._clock.get_time_ms()))
             await subscriber.send_frames(lambda: subscriber.needs_snapshot)
@@ -139,7 +140,7 @@ class TableSender:
             nonlocal is_complete, due_time
             subscriber.is_started = True
             if section := next(sections, None):
-                subscriber.frames.append(msgspec.msgpack.encode(self._frames.create_frame(0, [section], True)))
+                subscriber.frames.append(encode_frame(self._frames.create_frame(0, [section], True)))
                 due_time = read_clock() + section.get_size() / byte_rate
             is_complete = section is None
 
@@ -157,7 +158,7 @@ class TableSender:
         frame = self._frames.create_frame(0 if self._has_urgent_changes else offset, sections)
         self._header, self._frame_size = msgspec.structs.replace(frame, sections=[]), frame.get_size()
         if frame != previous_header:
-            messages = msgspec.msgpack.encode(self._header), msgspec.msgpack.encode(frame)
+            messages = encode_frame(self._header), encode_frame(frame)
             for subscriber in list(self.subscribers):  # One that the event loop adds later gets the new header.
                 subscriber.frames.append(messages[subscriber.is_started])
 

@@ -12,10 +12,10 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 
 import aiohttp
-import msgspec
 
 from coengage.core.clock import read_clock
 from coengage.core.tasks import cancel_tasks, wait_for_event
+from coengage.live.frame_encoding import decode_frame
 from coengage.live.frame_reader import FrameReader
 from coengage.live.frames import POOL, Frame
 from coengage.live.table_writer import TableWriter
@@ -36,7 +36,6 @@ _REPORT_INTERVAL = 0.25
 _PING_INTERVAL = 2.0  # A connection ends after twice this time without a message.
 # A change of source doubles the delay before the next. After a quiet period, the preferred replica is tried again.
 _MIN_CHANGE_DELAY, _MAX_CHANGE_DELAY, _QUIET_PERIOD = 0.25, 16.0, 30.0
-_DECODER = msgspec.msgpack.Decoder(Frame)
 
 
 @dataclass(eq=False)
@@ -186,8 +185,8 @@ class TableStream:
                     if isinstance(message, str):
                         self._update_clock_difference(request_time_ms, int(message))
                     elif connection.generation:
-                        await self._apply_frame(connection, _DECODER.decode(message))
-                    elif self._can_succeed(connection, frame := _DECODER.decode(message)):
+                        await self._apply_frame(connection, message)
+                    elif self._can_succeed(connection, frame := decode_frame(message)):
                         await self._start_snapshot(connection, frame)
 
     def _update_clock_difference(self, request_time_ms: int, sender_time_ms: int) -> None:
@@ -205,12 +204,14 @@ class TableStream:
         await self._writes.frames(self._reader.start_generation, False)
         connection.generation = self._reader.generation
 
-    async def _apply_frame(self, connection: _Connection, frame: Frame) -> None:
+    async def _apply_frame(self, connection: _Connection, message: bytes) -> None:
         def apply_frame() -> None:
             self._tables.set_clock(max(self._resources.clock.get_time_ms(), self._tables.shard.live.clock.now_ms))
             self._reader.apply_frame(frame, connection.generation, self._clock_difference)
 
-        self._deletion_offset, connection.is_waiting = max(self._deletion_offset, frame.deletion_offset), False
+        connection.is_waiting, is_small = False, len(message) <= MAX_INLINE_BYTES
+        frame = decode_frame(message) if is_small else await asyncio.to_thread(decode_frame, message)
+        self._deletion_offset = max(self._deletion_offset, frame.deletion_offset)
         write = self._writes.snapshots if frame.is_snapshot else self._writes.frames
         await write(apply_frame, not frame.is_snapshot and frame.get_size() <= MAX_INLINE_BYTES)
         connection.offset, connection.is_waiting = max(connection.offset, frame.offset), True
