@@ -122,9 +122,9 @@ async def test_busy_replica_paces_its_snapshot_until_the_source_is_lost(cluster,
 async def test_replica_that_is_only_one_read_ahead_of_a_late_source_sends_no_snapshot(cluster):
     _, second, stream, receiver = await start_servers(cluster)
     await second.apply_log([], 2)
-    receiver.feed.exchange._loaded.max_lag = 1000
-    for offset, age in (2, 400), (3, 200), (4, 0):
-        await receiver.feed.apply_chunk(LogChunk(read_at=read_clock() - age, offset=offset))
+    (exchange := receiver.feed.exchange)._loaded.max_lag = 1000
+    exchange._heads.extend((offset, read_clock() - age) for offset, age in [(2, 400), (3, 200), (4, 0)])
+    exchange._review_sources()
     await wait_until_async(lambda: asyncio.sleep(0.1, second.feed.exchange._sender.subscribers), "a subscriber")
     await asyncio.sleep(0.1)
     assert stream.applied_offset == 1 and not stream._successor

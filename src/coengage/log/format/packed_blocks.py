@@ -1,7 +1,7 @@
 """The blocks of unmerged events. Each is a header, a fixed-size record per row, the user IDs and the item IDs.
 
 Blocks are joined by copying bytes. An Arrow record batch costs ten times that per block.
-With _SPARSE_FLAG in its row count, a block ends with an Arrow stream of sparse columns and that stream's size.
+With SPARSE_FLAG in its row count, a block ends with an Arrow stream of sparse columns and that stream's size.
 """
 
 import itertools
@@ -31,7 +31,7 @@ PACKED_SCHEMA = pa.schema(
 )
 _COLUMN_NAMES = PACKED_SCHEMA.names
 _HEADER = struct.Struct("<II")  # The row count, and the bytes of all user IDs.
-_SPARSE_FLAG = 1 << 31
+SPARSE_FLAG = 1 << 31
 _STREAM_SIZE = struct.Struct("<I")
 
 
@@ -51,8 +51,8 @@ class _Cursors(Struct):
     item: int
 
 
-_RECORD, _as_records = get_dtype(_Record), define_cast(Array[_Record])
-_HEADER_SIZE, _RECORD_SIZE = _HEADER.size, _RECORD.itemsize
+_RECORD, as_records = get_dtype(_Record), define_cast(Array[_Record])
+HEADER_SIZE, RECORD_SIZE = _HEADER.size, _RECORD.itemsize
 
 
 class PackedRows(NamedTuple):
@@ -82,7 +82,7 @@ def _copy_part(content: Bytes, position: int, source: Bytes, size: int) -> tuple
 @compile_entry
 def _distribute_rows(data: Bytes, users: Bytes, items: Bytes, cursors: Array[_Cursors], content: Bytes) -> None:
     """Write a block for each of `cursors`, which are zero. Each `item` cursor then has its block's end."""
-    records, end = _as_records(data), 0
+    records, end = as_records(data), 0
     for row in range(len(records)):
         sizes = cursors[records[row].slot * len(cursors) // SLOT_COUNT]
         sizes.record += 1
@@ -93,14 +93,14 @@ def _distribute_rows(data: Bytes, users: Bytes, items: Bytes, cursors: Array[_Cu
         row_count, user_size, item_size = cursor.record, cursor.user, cursor.item
         if row_count:
             as_uint32(content[end:])[0], as_uint32(content[end:])[1] = row_count, user_size
-            end += _HEADER_SIZE
-        cursor.record, cursor.user = end, end + _RECORD_SIZE * row_count
+            end += HEADER_SIZE
+        cursor.record, cursor.user = end, end + RECORD_SIZE * row_count
         cursor.item = cursor.user + user_size
         end = cursor.item + item_size
     for row in range(len(records)):
         record = records[row]
         cursor = cursors[record.slot * len(cursors) // SLOT_COUNT]
-        cursor.record, data = _copy_part(content, cursor.record, data, _RECORD_SIZE)
+        cursor.record, data = _copy_part(content, cursor.record, data, RECORD_SIZE)
         cursor.user, users = _copy_part(content, cursor.user, users, record.user_length)
         cursor.item, items = _copy_part(content, cursor.item, items, record.item_length)
 
@@ -109,7 +109,7 @@ def pack_blocks(rows: PackedRows, block_width: int) -> list[Buffer]:
     """Return a block for each `block_width` slots. Rows keep their order within a block."""
     parts: list[Bytes] = [Array(UInt8, data) for data in (rows.records.view(np.uint8), rows.user_data, rows.item_data)]
     cursors = np.zeros(SLOT_COUNT // block_width, get_dtype(_Cursors))
-    content = np.empty(sum(map(len, parts)) + _HEADER_SIZE * len(cursors), np.uint8)
+    content = np.empty(sum(map(len, parts)) + HEADER_SIZE * len(cursors), np.uint8)
     _distribute_rows(parts[0], parts[1], parts[2], Array(_Cursors, cursors), Array(UInt8, content))
     data = content.data
     blocks: list[Buffer] = [data[start:end] for start, end in itertools.pairwise([0, *cursors["item"].tolist()])]
@@ -129,7 +129,7 @@ def _append_sparse_columns(block: Buffer, columns: pa.RecordBatch) -> Buffer:
     sink, (row_count, user_size) = pa.BufferOutputStream(), _HEADER.unpack_from(block)
     with pa.ipc.new_stream(sink, columns.schema) as writer:
         writer.write_batch(columns)
-    header, stream = _HEADER.pack(row_count | _SPARSE_FLAG, user_size), sink.getvalue()
+    header, stream = _HEADER.pack(row_count | SPARSE_FLAG, user_size), sink.getvalue()
     return b"".join((header, block[_HEADER.size :], stream, _STREAM_SIZE.pack(len(stream))))
 
 
@@ -139,12 +139,12 @@ def concatenate_blocks(blocks: Sequence[Buffer]) -> tuple[PackedRows, NDArray[np
     for index, content in enumerate(blocks):
         block = memoryview(content)
         row_count, user_size = _HEADER.unpack_from(block)
-        if row_count & _SPARSE_FLAG:
+        if row_count & SPARSE_FLAG:
             start = -_STREAM_SIZE.size - _STREAM_SIZE.unpack(block[-_STREAM_SIZE.size :])[0]
             sparse_parts[index] = pa.ipc.open_stream(bytes(block[start:])).read_all()  # The copy is aligned.
-            block, row_count = block[:start], row_count - _SPARSE_FLAG
-        user_start = _HEADER_SIZE + _RECORD_SIZE * row_count
-        record_parts.append(block[_HEADER_SIZE:user_start])
+            block, row_count = block[:start], row_count - SPARSE_FLAG
+        user_start = HEADER_SIZE + RECORD_SIZE * row_count
+        record_parts.append(block[HEADER_SIZE:user_start])
         user_parts.append(block[user_start : user_start + user_size])
         item_parts.append(block[user_start + user_size :])
         row_counts.append(row_count)

@@ -1,7 +1,7 @@
 """The segment format: blocks of records of one type, each block covering an equal range of slots.
 
-A writer's blocks of events are packed (packed_blocks.py), and all other blocks are Parquet files. The
-descriptor holds each block's end and checksum, so a verified range read takes one request.
+Unmerged events' blocks are packed or compact (packed_blocks.py, compact_blocks.py), and all others are Parquet files.
+The descriptor holds each block's end and checksum, so a verified range read takes one request.
 
 These additions need no new format version: a record type in records.py, a descriptor field at the end with a default,
 a sparse event field, and a column with an entry in _COLUMN_DEFAULTS, which gives its value in the blocks that lack it.
@@ -25,6 +25,7 @@ from coengage.core.files import FileReference, compute_checksum
 from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.slots import SLOT_COUNT
 from coengage.events.schema import SPARSE_FIELDS, select_event_columns
+from coengage.log.format.compact_blocks import expand_blocks
 from coengage.log.format.packed_blocks import (
     PACKED_SCHEMA,
     concatenate_blocks,
@@ -58,7 +59,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     Only the segments within an imported bundle share their offset.
     """
 
-    format_version: Literal[1, 2, 3]  # Version 2 introduced packed blocks, and version 3 record types.
+    # Version 2 introduced packed blocks, and version 3 record types. Only segments of compact blocks have version 4.
+    format_version: Literal[1, 2, 3, 4]
     name: str
     size: int
     checksum: str
@@ -344,10 +346,11 @@ def _decode_parquet(segments: Sequence[Segment], contents: Sequence[Buffer]) -> 
 
 
 def _decode_packed(segments: Sequence[Segment], contents: Sequence[Buffer]) -> tuple[_Columns, NDArray[np.int64]]:
-    rows, row_counts = concatenate_blocks(
-        [
-            convert_record_batch(data) if segment.format_version == 1 else data
-            for segment, data in zip(segments, contents, strict=True)
-        ]
-    )
+    versions, blocks = np.array([segment.format_version for segment in segments]), list(contents)
+    for index in np.flatnonzero(versions == 1):
+        blocks[index] = convert_record_batch(blocks[index])
+    if len(indexes := np.flatnonzero(versions == 4)):
+        for index, block in zip(indexes, expand_blocks([blocks[index] for index in indexes]), strict=True):
+            blocks[index] = block
+    rows, row_counts = concatenate_blocks(blocks)
     return _fill_defaults(unpack_rows(rows), segments, row_counts), row_counts

@@ -30,7 +30,7 @@ Result = TypeVar("Result")
 
 _GROUP_BYTES = 16 << 20
 _PART_BYTES = 4 << 20  # Of a large merged segment. A server decodes a part before it can check its memory.
-_MAX_INLINE_BYTES = 1 << 20  # More, or any compressed block, is decoded in a thread.
+_MAX_INLINE_BYTES = 400 << 10  # More, or any Parquet block, is decoded in a thread.
 
 
 class Window(NamedTuple):

@@ -10,6 +10,7 @@ from coengage.core.rows import Buffer
 from coengage.core.slots import SLOT_COUNT
 from coengage.etcd.client import EtcdClient, Operation, Put
 from coengage.events.schema import EVENT_SCHEMA
+from coengage.log.format.compact_blocks import compact_blocks, expand_blocks
 from coengage.log.format.records import RecordType, add_slots
 from coengage.log.format.segment import (
     WRITTEN_DIRECTORY,
@@ -29,6 +30,7 @@ from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.cluster_clock import ClusterClock
 
 _RECENT_COUNT = 4  # Descriptors per epoch under RECENT_PREFIX.
+_MIN_COMPACT_ROWS = 12_288  # With fewer, the fixed costs of a commit exceed those of its bytes.
 
 
 class SegmentWrite(NamedTuple):
@@ -78,13 +80,16 @@ def concatenate_segments(segments: Sequence[Segment], contents: Sequence[Buffer]
     """Combine unsaved segments of live events, which have one block each, without decoding them."""
     row_count = sum(segment.row_count for segment in segments)
     event_types, blocks = regroup_blocks(segments, contents, _choose_written_width(RecordType.EVENT, row_count))
+    decoded_size, is_compact = sum(map(len, blocks)), row_count >= _MIN_COMPACT_ROWS
+    blocks = compact_blocks(blocks) if is_compact else blocks
     segment = Segment(
-        *describe_blocks("", blocks),
+        4 if is_compact else 3,
+        *describe_blocks("", blocks)[1:],
         event_types=event_types,
         stored_type=RecordType.EVENT,
         holds_live_events=True,
         row_count=row_count,
-        decoded_size=sum(map(len, blocks)),
+        decoded_size=decoded_size,
         acknowledged_at=0,
         max_timestamp=max(segment.max_timestamp or 0 for segment in segments),
     )
@@ -94,7 +99,7 @@ def concatenate_segments(segments: Sequence[Segment], contents: Sequence[Buffer]
 def load_segment_kernels() -> None:
     """Each kernel's load and PyArrow's first conversion hold the GIL for long, which would later delay commits."""
     event = {"user_id": "user", "item_id": "item", "event_type": "click", "timestamp": 0}
-    encode_segment(add_slots(pa.Table.from_pylist([event], EVENT_SCHEMA)))
+    expand_blocks(compact_blocks([encode_segment(add_slots(pa.Table.from_pylist([event], EVENT_SCHEMA))).content]))
 
 
 class Committer:

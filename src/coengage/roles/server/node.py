@@ -7,7 +7,6 @@ import sys
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
 
-import pyarrow as pa
 import structlog
 
 from coengage.config import Config
@@ -19,6 +18,7 @@ from coengage.core.resources import read_core_count, read_memory_limit, read_pri
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration
 from coengage.log.tail.tailer import LogTailer
+from coengage.log.write.committer import load_segment_kernels
 from coengage.log.write.writer import LogWriter
 from coengage.retrieval.warmup import compile_event_loop_kernels
 from coengage.roles.server.app.context import ServerContext
@@ -184,7 +184,7 @@ async def run_node(config: Config, config_path: Path) -> None:
     sys.setswitchinterval(0.001)  # The event loop waits this long for the GIL after each system call.
     replace_unwritable_cache(config.node.data_directory / "kernels")
     compile_event_loop_kernels()
-    pa.array([0])  # The first conversion imports pandas if it is installed, which would block the event loop for 1 s.
+    load_segment_kernels()
     gc.freeze()
     lower_background_priority()
     stop_requested = asyncio.Event()
