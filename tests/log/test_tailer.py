@@ -363,6 +363,9 @@ async def test_second_replay_ends_after_a_new_read_and_corrects_its_times(log, t
         start_time = time.time()
         monkeypatch.setattr(ClusterClock, "read_time", AsyncMock(return_value=ClusterTime(1, 1, 1)))
         await log.append_events(5)
+        append_time = read_clock()
+        while (await tailer._polls.wait_for_poll(0)).started_at < append_time:
+            pass  # The replay would share a poll that started before the append.
         consumer.subscription.start_replay()
         is_resumed.set()
         await consumer.subscription.caught_up.wait()
