@@ -61,7 +61,10 @@ def _has_arrow_floats(column: Any) -> bool:
 
 
 def format_ids(values: Id | Iterable[Id]) -> list[str]:
-    return list(map(format_id, list_elements(values)))
+    elements = list_elements(values)
+    types = set(map(type, elements))
+    is_plain = types == {int} or (types == {str} and "".join(elements).isascii())  # Then it takes a tenth of the time.
+    return list(map(str if is_plain else format_id, elements))
 
 
 def format_directive_ids(values: Id | Iterable[Id]) -> list[str]:

@@ -1,10 +1,12 @@
 """Explains a response by the seed items and the cluster behind it. This is off the hot path."""
 
+import itertools
 from collections.abc import Mapping
 from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from coengage.core.ids import hash_rows
 from coengage.core.rows import Buffer, Rows
@@ -66,6 +68,23 @@ def _extend_list(shard: Shard, item: int, item_list: DecodedList) -> WeightedInd
     return keys[keys != item], np.bincount(rows, np.concatenate(terms))[keys != item]
 
 
+def _list_reasons(
+    item_keys: NDArray[np.uint32], seed_ids: list[str], seed_lists: list[WeightedIndexes]
+) -> list[list[str]]:
+    """Return the seeds whose lists weigh most for each item. Their IDs break ties."""
+    if not (seed_ids and len(item_keys)):
+        return [[] for _ in item_keys]
+    seed_order, item_order = sorted(range(len(seed_ids)), key=seed_ids.__getitem__), np.argsort(item_keys)
+    keys, weights = map(np.concatenate, zip(*[seed_lists[seed] for seed in seed_order], strict=True))
+    seeds = np.repeat(seed_order, [len(seed_lists[seed][0]) for seed in seed_order])
+    rows = item_order.take(np.searchsorted(item_keys[item_order], keys), mode="clip")
+    entries = np.flatnonzero(item_keys[rows] == keys)
+    entries = entries[np.lexsort((-weights[entries], rows[entries].astype(np.uint16)))]
+    names = np.array(seed_ids, object)[seeds[entries]].tolist()
+    bounds = itertools.pairwise(np.searchsorted(rows[entries], np.arange(len(item_keys) + 1)).tolist())
+    return [names[start:end][:_REASON_COUNT] for start, end in bounds]
+
+
 def explain(engine: Engine, request: Request) -> dict[str, Any]:
     """Return the response for a user of this shard with `cluster`, `seeds`, `hidden_seed_count` and `reasons`.
 
@@ -87,30 +106,20 @@ def explain(engine: Engine, request: Request) -> dict[str, Any]:
     response = msgspec.json.decode(responses.bodies[0])
 
     item_ids = Rows.from_buffers([item_id.encode() for item_id in response["items"]])
-    item_indexes = shard.find_nodes(ITEM_IDS, item_ids)["index"].tolist()
-    contributions: dict[int, list[tuple[float, str]]] = {index: [] for index in item_indexes}
-    for seed_id, seed_weight, (indexes, weights) in zip(seed_ids, seed_weights, seed_lists, strict=True):
-        for index, weight in zip(indexes.tolist(), (seed_weight * weights).tolist(), strict=True):
-            if index in contributions:
-                contributions[index].append((-weight, seed_id))
-    contributions_by_id = {
-        item_id: [*contributions[index]] for item_id, index in zip(response["items"], item_indexes, strict=True)
-    }
+    item_keys = shard.find_nodes(ITEM_IDS, item_ids)["index"]
+    seed_lists = [(keys, weight * weights) for weight, (keys, weights) in zip(seed_weights, seed_lists, strict=True)]
     for seed_id in dict.fromkeys(new_ids):
         keys, shares = _read_new_item_queue(shard.live, seed_id.encode())
         if len(keys):
             seed_ids.append(seed_id)
-        weights = shares * max(all_weights, default=1.0)  # A new seed is listed, or among the user's newest items.
-        for item_id, weight in zip(shard.read_item_ids(keys), weights.tolist(), strict=True):
-            if item_id in contributions_by_id:
-                contributions_by_id[item_id].append((-weight, seed_id))
-    reasons = [
-        [seed_id for _, seed_id in sorted(contributions_by_id[item_id])[:_REASON_COUNT]] if sources & U2I2I else []
-        for item_id, sources in zip(response["items"], response["sources"], strict=True)
-    ]
+            # A new seed is listed, or among the user's newest items.
+            seed_lists.append((keys, shares * max(all_weights, default=1.0)))
+            keys_by_id = dict(zip(shard.read_item_ids(keys), keys.tolist(), strict=True))
+            item_keys = np.array(list(map(keys_by_id.get, response["items"], item_keys)), np.uint32)
+    item_keys[np.array(response["sources"], np.uint8) & U2I2I == 0] = NO_INDEX
     return response | {
         "cluster": None if cluster == NO_INDEX else cluster,
         "seeds": seed_ids,
         "hidden_seed_count": int(np.count_nonzero(~is_visible)) + len(np.unique(new_keys[is_new_hidden])),
-        "reasons": reasons,
+        "reasons": _list_reasons(item_keys, seed_ids, seed_lists),
     }

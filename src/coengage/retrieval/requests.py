@@ -68,8 +68,8 @@ class Request(NamedTuple):
         check_range("bit mask of sources", self.sources, 1, ALL_SOURCES)
         check_range("length of seed_items", len(self.seed_items), 0, MAX_SEED_ITEMS)
         check_range("length of exclude_items", len(self.exclude_items), 0, MAX_EXCLUDE_ITEMS)
-        for item_id in (*self.seed_items, *self.exclude_items):
-            check_range("byte length of an ID in seed_items or exclude_items", len(item_id), 1, MAX_ID_BYTES)
+        for length in {*map(len, self.seed_items), *map(len, self.exclude_items)}:
+            check_range("byte length of an ID in seed_items or exclude_items", length, 1, MAX_ID_BYTES)
 
 
 def create_similar_request(item_id: bytes, **fields: Any) -> Request:

@@ -73,6 +73,7 @@ _MAX_REQUEST_SIZE = REQUEST_HEADER_SIZE + MAX_ENCODED_SIZE * (1 + MAX_LISTED_ITE
 _MAX_REQUEST_SIZE += LIST_COUNT * MAX_TERM_COUNT * (ID_HEADER_SIZE + MAX_TERM_BYTES)
 assert 2 * _MAX_REQUEST_SIZE < MAX_MESSAGE_SIZE
 view_options, view_packed_ids = define_view(RequestOptions), define_view(PackedIds)
+_LENGTH_PREFIXES = [length.to_bytes(ID_HEADER_SIZE, "little") for length in range(MAX_TERM_BYTES + 1)]
 as_spans = define_cast(Array[Span])
 _get_options, _get_lists = attrgetter(*RequestOptions.__annotations__), attrgetter(*LIST_NAMES)
 
@@ -82,7 +83,7 @@ def pack_request(request: Request, buffers: list[Bytes]) -> tuple[object, ...]:
     spans = []
     for ids in _get_lists(request):
         if ids:
-            buffers.append(Array(UInt8, b"".join([len(item_id).to_bytes(2, "little") + item_id for item_id in ids])))
+            buffers.append(Array(UInt8, b"".join([_LENGTH_PREFIXES[len(item_id)] + item_id for item_id in ids])))
         spans.append(buffers[-1].span if ids else (0, 0))
     return *_get_options(request), *spans, len(request.user_id), request.user_id
 

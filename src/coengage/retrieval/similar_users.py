@@ -22,7 +22,7 @@ def find_neighbor_indexes(shard: Shard, user_id: bytes) -> tuple[list[int], list
         return [], []
     ((indexes, weights, _),) = shard.read_lists(USER_LISTS, index)
     # Coarse levels can round a later weight above an earlier one.
-    return indexes.tolist(), [float(f"{weight:.4g}") for weight in np.minimum.accumulate(weights).tolist()]
+    return indexes.tolist(), np.minimum.accumulate(weights).tolist()
 
 
 def read_user_ids(shard: Shard, indexes: NDArray[np.uint32]) -> list[str]:
@@ -59,4 +59,4 @@ class SimilarUsersRead:
         shard_ids = {number: iter(msgspec.msgpack.decode(reply)) for number, reply in replies.items()}
         ids = [next(shard_ids[number]) for number in self._shards.tolist()]
         rows = [row for row, user_id in enumerate(ids) if user_id][: self._count]
-        return Neighbors([ids[row] for row in rows], [self._scores[row] for row in rows])
+        return Neighbors([ids[row] for row in rows], [float(f"{self._scores[row]:.4g}") for row in rows])
