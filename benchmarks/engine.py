@@ -19,12 +19,13 @@ from coengage.core.manifest import Manifest
 from coengage.core.rows import Rows
 from coengage.evaluation.synthetic import Population
 from coengage.events.schema import EVENT_SCHEMA, LOGGED_EVENT_SCHEMA
-from coengage.jit.compile import get_declared_types
+from coengage.jit.calls import get_machine_code
 from coengage.jit.types import Array, UInt8
 from coengage.retrieval.local_engine import LocalEngine
-from coengage.retrieval.local_responses import NOT_LOCAL, respond_locally
+from coengage.retrieval.local_responses import rank_message
 from coengage.retrieval.requests import Envelope
-from coengage.retrieval.routing import pack_requests
+from coengage.retrieval.response_writer import write_responses
+from coengage.retrieval.routing import pack_requests, route_requests
 from coengage.retrieval.warmup import compile_kernels
 from tests.support.serving_files import write_file
 
@@ -74,12 +75,17 @@ def serve_requests(local_engine, records, shards, batch_size):
             (engine, own_records[start : start + batch_size]) for start in range(0, len(own_records), batch_size)
         ]
     arrays = [Array(UInt8, batch.view(np.uint8)) for _, batch in batches]
-    envelope, respond = Envelope(1), respond_locally.compile(get_declared_types(respond_locally))
+    envelope, (route, rank, write) = Envelope(1), map(get_machine_code, (route_requests, rank_message, write_responses))
     for engine in local_engine.engines:
         engine.set_local_envelope(envelope)
     start_time = time.thread_time()
     for (engine, batch), array in zip(batches, arrays, strict=True):
-        if respond(engine.local_steps, array, batch.itemsize) == NOT_LOCAL:
+        steps = engine.local_steps
+        route(steps.router, array, batch.itemsize, 0)
+        if steps.router.own_count == len(batch):
+            rank(steps, steps.message)
+            write(steps.context, steps.batch, steps.writer)
+        else:
             for group in engine.group_requests(batch):
                 engine.respond(group, envelope)
     return time.thread_time() - start_time

@@ -24,7 +24,8 @@ from coengage.roles.server.shards import call as shard_call
 from coengage.roles.server.shards import client as shard_client
 from coengage.roles.server.shards.client import ShardClient
 from coengage.roles.server.shards.hedge_delay import HedgeDelay
-from coengage.roles.server.shards.peer import AVOIDED, FRESH, HEALTHY, OVERLOADED, READ, SHARD_PORT_OFFSET, UNRESPONSIVE
+from coengage.roles.server.shards.link_kernels import FRESH, OVERLOADED, READ
+from coengage.roles.server.shards.peer import AVOIDED, HEALTHY, SHARD_PORT_OFFSET, UNRESPONSIVE
 from coengage.roles.server.shards.service import MessageQueue, ShardService
 from coengage.roles.server.versions.routes import ShardRoute, order_by_group, update_routes
 from coengage.transport.credentials import write_credentials
@@ -269,7 +270,7 @@ async def test_a_replica_with_a_degraded_pool_is_used_only_if_the_others_fail(mo
 
 async def test_a_queue_of_messages_sheds_the_oldest_and_skips_those_of_closed_connections(monkeypatch):
     monkeypatch.setattr("coengage.roles.server.runtime.admission.BURST_SECONDS", 0)
-    monkeypatch.setattr("coengage.roles.server.shards.service._TURN_SECONDS", 3600)
+    monkeypatch.setattr("coengage.roles.server.shards.service.TURN_SECONDS", 3600)
     queue, services = MessageQueue(max_wait=0), [ShardService({}, None) for _ in range(5)]
     for index, service in enumerate(services):
         service._queue, service.send_frame, service.answer_message = queue, Mock(), Mock()
@@ -286,10 +287,13 @@ class SimulatedPeer(replica_choice.Replica):
 
     def __init__(self, kind=FRESH, seconds=0.001, health=HEALTHY):
         super().__init__()
-        self.kind, self.seconds, self.health, self.degraded_until, self.read_count = kind, seconds, health, 0, 0
+        self.kind, self.seconds, self.health, self.read_count = kind, seconds, health, 0
 
     def check_health(self, now):
         return self.health
+
+    def get_rank(self, now):
+        return self.health, False
 
     def send_read(self, version, shard, kind, message, callback):
         self.read_count += 1

@@ -1,17 +1,17 @@
-"""The request path of a one-shard server on the test's own event loop."""
+"""The request path of a server on the test's own event loop."""
 
 import asyncio
 import contextlib
 import math
+import socket
 import time
 
 from coengage.config import parse_config
 from coengage.core.clock import SteadyClock, read_clock
 from coengage.roles.server.app.routes import ROUTES
-from coengage.roles.server.batching.batcher import Batcher
-from coengage.roles.server.batching.direct import DirectResponder, compile_direct_kernel
+from coengage.roles.server.batching.direct import compile_direct_kernels
 from coengage.roles.server.batching.interval import BatchInterval
-from coengage.roles.server.batching.responder import Responder
+from coengage.roles.server.batching.request_path import create_request_path
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.connection_group import ConnectionGroup
@@ -23,6 +23,9 @@ from coengage.roles.server.runtime.metrics import METRICS_ROW_BYTES, SharedMetri
 from coengage.roles.server.runtime.node_state import NodeState
 from coengage.roles.server.runtime.shared_memory import SharedFile
 from coengage.roles.server.shards.client import ShardClient
+from coengage.roles.server.shards.link import LinkGroup
+from coengage.roles.server.shards.peer import SHARD_PORT_OFFSET
+from coengage.roles.server.shards.service import ShardService
 from coengage.roles.server.versions.loaded_version import FRESHNESS_BYTES, VersionLocation, open_version
 from coengage.roles.server.versions.state import ServingState, SharedServingState
 from tests.support.serving_files import create_catalog_graph, write_graph
@@ -36,15 +39,22 @@ class LocalServer:
         self.set_state()
         self.set_lag(-math.inf)
         self.clients, forwarder = ConnectionGroup(self.metrics, config.serving), None  # The server never lags.
-        shards = ShardClient(config, self.metrics)
-        retriever = Retriever(config, node_state, {1: loaded}, shards, self._confirm_version)
-        self.direct = DirectResponder(retriever, self.clients)
-        responder = Responder(retriever, self.clients, forwarder)
-        self.batcher = Batcher(self.clients, self.direct, responder, BatchInterval(0.01))
+        self.links, self.versions = LinkGroup(config), {1: loaded}
+        self.shards = ShardClient(config, self.metrics, self.links)
+        retriever = Retriever(config, node_state, self.versions, self.shards, self._confirm_version)
+        self.path = create_request_path(retriever, self.clients, self.links, forwarder, BatchInterval(0.01))
+        self.batcher, self.direct = self.path.batcher, self.path.direct
         reads = ReadRunner(retriever, self.clients.read_memory)
         self.router = Router(
             RouteTable(ROUTES), AccessPolicy({}), retriever, self.batcher, reads, forwarder, None, None, self.metrics
         )
+
+    def create_service(self):
+        return ShardService(self.versions, self.path.peer_messages, self.links)
+
+    def abort_links(self):
+        for link in self.links.links.values():
+            link.transport.abort()
 
     async def _confirm_version(self):
         return False
@@ -61,19 +71,27 @@ class LocalServer:
 
 
 @contextlib.asynccontextmanager
-async def start_local_server(directory):
-    """Serve `create_catalog_graph` as version 1."""
-    config, manifest = parse_config({}), write_graph(create_catalog_graph(), directory)
-    with contextlib.ExitStack() as stack:
+async def start_shard_server(directory, manifest, shard, config):
+    """Serve one shard of the files in `directory` as version 1, to clients at `port` and to peers at `address`."""
+    async with contextlib.AsyncExitStack() as stack:
         sizes = {"state": 0, "metrics": METRICS_ROW_BYTES, "live": 0, "freshness": FRESHNESS_BYTES}
         paths = [stack.enter_context(contextlib.closing(SharedFile(*entry))).path for entry in sizes.items()]
-        loaded = await open_version(VersionLocation(1, manifest, 0, directory, *paths[2:]), config.serving)
-        compile_direct_kernel()
+        loaded = await open_version(VersionLocation(1, manifest, shard, directory, *paths[2:]), config.serving)
+        compile_direct_kernels()
         server = LocalServer(config, NodeState(SteadyClock.start(), *paths[:2]), loaded)
-        loop = asyncio.get_running_loop()
-        async with await loop.create_server(
+        listener = await asyncio.get_running_loop().create_server(
             lambda: HttpConnection(server.clients, server.router), "127.0.0.1", 0
-        ) as listener:
-            server.port = listener.sockets[0].getsockname()[1]
-            yield server
-            await wait_until_async(server.has_no_connections, "the closing of all connections")
+        )
+        peer_socket = socket.create_server(("127.0.0.1", 0))
+        stack.callback((await server.links.transport.listen(server.create_service, peer_socket)).close)
+        stack.callback(listener.close)
+        server.port = listener.sockets[0].getsockname()[1]
+        server.address = f"127.0.0.1:{peer_socket.getsockname()[1] - SHARD_PORT_OFFSET}"
+        yield server
+        await wait_until_async(server.has_no_connections, "the closing of all connections")
+        server.abort_links()
+
+
+def start_local_server(directory):
+    """Serve `create_catalog_graph` in one shard."""
+    return start_shard_server(directory, write_graph(create_catalog_graph(), directory), 0, parse_config({}))

@@ -118,9 +118,10 @@ class ControlledServer:
 
 @contextlib.contextmanager
 def start_server(directory, **sections):
+    """Its queues hold 25 s of requests, so that it sheds no burst however slow the machine is."""
     with reserve_ports() as port, contextlib.closing(asyncio.new_event_loop()) as loop:
         node = {"data_directory": directory, "http_port": port, "port": port + 1}
-        sections["serving"] = {"processes": 1} | sections.get("serving", {})
+        sections["serving"] = {"processes": 1, "max_batch_delay": "20s"} | sections.get("serving", {})
         server = ControlledServer(parse_config({"node": node, **sections}), loop)
         thread = threading.Thread(target=loop.run_forever, daemon=True)
         thread.start()

@@ -29,23 +29,40 @@ class Replica:
 ReplicaType = TypeVar("ReplicaType", bound=Replica)
 
 
+def _compute_latency_limit(replicas: Sequence[Replica]) -> float:
+    """A replica is slow in comparison with the median, so at least half of them are not."""
+    median = sorted([replica.mean_latency for replica in replicas])[(len(replicas) - 1) // 2]
+    return SLOW_FACTOR * median + SLOW_MARGIN_SECONDS
+
+
+def _needs_probe(replica: Replica) -> bool:
+    return replica.skipped_count >= PROBE_INTERVAL and replica.outstanding_count == 0
+
+
+def list_best_replicas(replicas: Sequence[ReplicaType], preferred: Replica) -> list[ReplicaType]:
+    """Return those among which `choose_replica` takes the first of the least busy, or none if a probe is due."""
+    if len(replicas) > 1 and any(map(_needs_probe, replicas)):
+        return []
+    limit = _compute_latency_limit(replicas)
+    ranks = {replica: (replica.mean_latency > limit, replica.is_remote) for replica in replicas}
+    best_rank = min(ranks.values())
+    best_replicas = [replica for replica, rank in ranks.items() if rank == best_rank]
+    return sorted(best_replicas, key=lambda replica: (replica is not preferred, random.random()))
+
+
 def choose_replica(replicas: Sequence[ReplicaType], preferred: Replica | None = None) -> ReplicaType:
     """Return the least busy of the replicas that are not slow, in this zone if it has one.
 
     Now and then, return one whose latency must be measured again.
-    A replica is slow in comparison with the median, so at least half of them are not.
     """
     if len(replicas) == 1:
         return replicas[0]
-    median = sorted([replica.mean_latency for replica in replicas])[(len(replicas) - 1) // 2]
-    limit = SLOW_FACTOR * median + SLOW_MARGIN_SECONDS
+    limit = _compute_latency_limit(replicas)
 
     def get_rank(replica: Replica) -> tuple[bool, bool, bool, int, bool, float]:
-        is_recent = replica.skipped_count < PROBE_INTERVAL or replica.outstanding_count > 0
-        is_slow = replica.mean_latency > limit
         return (
-            is_recent,
-            is_slow,
+            not _needs_probe(replica),
+            replica.mean_latency > limit,
             replica.is_remote,
             replica.outstanding_count,
             replica is not preferred,

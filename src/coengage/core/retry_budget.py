@@ -16,8 +16,8 @@ class RetryBudget:
     def is_nearly_spent(self) -> bool:
         return self._balance < -RESERVED_RETRY_COUNT + _NEARLY_SPENT_COUNT
 
-    def record_read(self, now: float) -> None:
-        self._balance = self._balance * math.exp((self._updated_at - now) / DECAY_SECONDS) + RETRIES_PER_READ
+    def record_read(self, now: float, count: int = 1) -> None:
+        self._balance = self._balance * math.exp((self._updated_at - now) / DECAY_SECONDS) + count * RETRIES_PER_READ
         self._updated_at = now
 
     def acquire_retry(self) -> bool:

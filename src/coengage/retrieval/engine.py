@@ -160,7 +160,7 @@ class Engine:
         self._context.value_lists.generation += 1
 
     def set_local_envelope(self, envelope: Envelope) -> None:
-        """Set what `respond_locally` writes around the results of `local_steps`."""
+        """Set what `write_responses` writes around the results of `local_steps`."""
         self.local_steps.writer.fragments = Array(UInt8, encode_fragments(envelope))
 
     def group_requests(self, records: NDArray[np.void]) -> list[RequestGroup]:
@@ -220,7 +220,8 @@ class Engine:
     def rank_for_peer(self, message: Buffer) -> bytes:
         """Return the reply to RANK_REQUESTS, or raise ValueError if the message is malformed."""
         self._rank_message(message)
-        return self.shard.output[: write_results(self._context, self._batch, self.shard.output_bytes)]
+        size = write_results(self._context, self._batch, 0, self._batch.request_count, self.shard.output_bytes)
+        return self.shard.output[:size]
 
     def rank(self, group: RequestGroup) -> Candidates:
         """Return the results of a group of this shard as item keys."""

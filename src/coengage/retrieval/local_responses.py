@@ -1,4 +1,4 @@
-"""All steps of a batch in one kernel, for requests of the own shard."""
+"""The engine's memory as kernels receive it, and all ranking steps in one kernel."""
 
 from coengage.jit.intrinsics import compile_entry
 from coengage.jit.types import Bytes, Struct
@@ -6,10 +6,7 @@ from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.context import Batch, Context
 from coengage.retrieval.planning import choose_seeds, open_batch
 from coengage.retrieval.response_parts import ResponseWriter
-from coengage.retrieval.response_writer import write_responses
-from coengage.retrieval.routing import Router, route_requests
-
-NOT_LOCAL = -1
+from coengage.retrieval.routing import Router
 
 
 class LocalSteps(Struct):
@@ -23,13 +20,8 @@ class LocalSteps(Struct):
 
 
 @compile_entry
-def respond_locally(steps: LocalSteps, records: Bytes, record_size: int) -> int:
-    """Write the responses and return how many are degraded, or return NOT_LOCAL if Python must route or check them."""
-    steps.router.has_unknown_name = False
-    route_requests(steps.router, records, record_size, 0)
-    if steps.router.own_count * record_size < len(records) or steps.router.has_unknown_name:
-        return NOT_LOCAL
-    open_batch(steps.context, steps.batch, steps.message)
+def rank_message(steps: LocalSteps, message: Bytes) -> None:
+    """Fill `steps.batch` with the results of a RANK_REQUESTS message, or raise ValueError if that is malformed."""
+    open_batch(steps.context, steps.batch, message)
     choose_seeds(steps.context, steps.batch)
     rank_requests(steps.context, steps.batch)
-    return write_responses(steps.context, steps.batch, steps.writer)

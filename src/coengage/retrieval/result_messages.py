@@ -15,17 +15,17 @@ _DEGRADED_FLAG, _BINARY_FLAG = 1 << 31, 1 << 30
 
 
 @compile_entry
-def write_results(context: Context, batch: Batch, reply: Bytes) -> int:
-    """Return the size of the reply."""
-    words, total_count = as_uint32(reply), 0
-    for row in range(batch.request_count):
-        request = batch.requests[row]
+def write_results(context: Context, batch: Batch, start_row: int, request_count: int, reply: Bytes) -> int:
+    """Write the reply for `request_count` of the batch's requests, and return its size."""
+    words, first_request, total_count = as_uint32(reply), batch.requests[start_row], 0
+    for row in range(request_count):
+        request = batch.requests[start_row + row]
         words[row] = request.result_count | _DEGRADED_FLAG * request.is_degraded | _BINARY_FLAG * request.is_binary
         total_count += request.result_count
-    copy_elements(words[batch.request_count :], batch.result_keys, total_count)
-    copy_elements(as_int32(reply)[batch.request_count + total_count :], batch.result_values, total_count)
-    size = 4 * (batch.request_count + 2 * total_count)
-    size += write_new_ids(context.live.items, batch.result_keys[:total_count], reply[size:])
+    copy_elements(words[request_count:], first_request.result_keys, total_count)
+    copy_elements(as_int32(reply)[request_count + total_count :], first_request.result_values, total_count)
+    size = 4 * (request_count + 2 * total_count)
+    size += write_new_ids(context.live.items, first_request.result_keys[:total_count], reply[size:])
     fill_array(reply[size : size + ROW_PADDING], 0)
     return size + ROW_PADDING
 

@@ -9,6 +9,7 @@ import hashlib
 import hmac
 import secrets
 import socket
+import ssl
 import struct
 from collections.abc import Callable, Generator
 from typing import Any, TypeAlias, TypeVar, cast
@@ -19,6 +20,7 @@ from coengage.transport.security import create_tls_context, get_tls_files
 
 ApplicationProtocol = TypeVar("ApplicationProtocol", bound=asyncio.BaseProtocol)
 _ProtocolFactory: TypeAlias = Callable[[], asyncio.BaseProtocol]
+_TlsLayer: TypeAlias = Callable[[ssl.SSLContext, asyncio.Protocol], asyncio.Protocol]
 # Yields the size of the message that it expects next, and is sent that message.
 _Exchange: TypeAlias = Generator[int, bytes, None]
 
@@ -138,7 +140,9 @@ class _Handshake(asyncio.Protocol):
 class PeerTransport:
     """Opens and accepts connections. Without `security.secrets_directory`, they are not authenticated."""
 
-    def __init__(self, config: Config) -> None:
+    def __init__(self, config: Config, add_tls: _TlsLayer | None = None) -> None:
+        """`add_tls` returns a protocol that encrypts for the given one. It replaces the event loop's TLS."""
+        self._add_tls = add_tls
         self._storage_nodes = config.cluster.storage_nodes
         self._key = self.client_context = self.server_context = None
         files = get_tls_files(config)
@@ -174,22 +178,19 @@ class PeerTransport:
         return handshake.challenge.peer_identity
 
     async def listen(self, protocol_factory: _ProtocolFactory, sock: socket.socket) -> asyncio.Server:
-        return await asyncio.get_running_loop().create_server(
-            self._wrap_server_factory(protocol_factory), sock=sock, ssl=self.server_context, backlog=4096
-        )
+        options = self._describe_server(protocol_factory)
+        return await asyncio.get_running_loop().create_server(sock=sock, backlog=4096, **options)
 
     async def accept(self, protocol_factory: _ProtocolFactory, sock: socket.socket) -> None:
         """Serve a connection that the caller has accepted."""
-        await asyncio.get_running_loop().connect_accepted_socket(
-            self._wrap_server_factory(protocol_factory), sock, ssl=self.server_context
-        )
+        await asyncio.get_running_loop().connect_accepted_socket(sock=sock, **self._describe_server(protocol_factory))
 
     async def _run_handshake(
         self, protocol_factory: _ProtocolFactory, host: str, port: int
     ) -> tuple[asyncio.Transport, _Handshake]:
         handshake = _Handshake(self.create_challenge(f"{host}:{port}"), protocol_factory)
         transport, _ = await asyncio.get_running_loop().create_connection(
-            lambda: handshake, host, port, family=socket.AF_INET, ssl=self.client_context
+            host=host, port=port, family=socket.AF_INET, **self._describe_layers(lambda: handshake, self.client_context)
         )
         try:
             await handshake.result
@@ -198,5 +199,11 @@ class PeerTransport:
             raise
         return transport, handshake
 
-    def _wrap_server_factory(self, protocol_factory: _ProtocolFactory) -> _ProtocolFactory:
-        return lambda: _Handshake(self.create_challenge(None), protocol_factory)
+    def _describe_server(self, factory: _ProtocolFactory) -> dict[str, Any]:
+        return self._describe_layers(lambda: _Handshake(self.create_challenge(None), factory), self.server_context)
+
+    def _describe_layers(self, factory: Callable[[], _Handshake], context: ssl.SSLContext | None) -> dict[str, Any]:
+        """Return the event loop's arguments for a connection's protocols."""
+        if context and (add_tls := self._add_tls):
+            return {"protocol_factory": lambda: add_tls(context, factory())}
+        return {"protocol_factory": factory, "ssl": context}

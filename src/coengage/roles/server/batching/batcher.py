@@ -1,6 +1,7 @@
 """Groups recommendation requests into batches, and sheds those that exceed the process's capacity."""
 
 import asyncio
+import math
 import time
 
 import numpy as np
@@ -9,29 +10,38 @@ from coengage.core.errors import OVERLOAD_DETAIL, OverloadError
 from coengage.retrieval.requests import MAX_BATCH_SIZE, Request
 from coengage.roles.server.batching.direct import DirectResponder
 from coengage.roles.server.batching.interval import BatchInterval
-from coengage.roles.server.batching.responder import LOCAL_INTERVAL, Responder
+from coengage.roles.server.batching.peer_turns import PeerTurns
+from coengage.roles.server.batching.responder import Responder
 from coengage.roles.server.batching.sender import ResponseSender
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress
 from coengage.roles.server.http.shedding import OVERLOAD_ERROR
-from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS, MIN_CAPACITY, AdmissionRule
+from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS, MIN_CAPACITY, AdmissionRule, compute_max_wait
 
 _MAX_RUNNING_BATCHES = 2
 _OVERLOAD_BATCH_COUNT = 4  # An overloaded queue is served in this many batches, between which other work runs.
 _STALL_SECONDS = 0.03
+# The longest interval between batches at a moderate CPU utilization, without and with messages to other shards.
+_LOCAL_INTERVAL, _REMOTE_INTERVAL = 0.002, 0.008
+_MIN_FORWARDED_SHARE = 0.25
 
 
 class Batcher:
     """Without load, it reads sockets when they become readable. Under load, once or twice per interval."""
 
     def __init__(
-        self, clients: ConnectionGroup, direct: DirectResponder, responder: Responder, interval: BatchInterval
+        self,
+        clients: ConnectionGroup,
+        direct: DirectResponder,
+        responder: Responder,
+        peers: PeerTurns,
+        interval: BatchInterval,
     ) -> None:
         self._connections, self._sockets = clients.connections, clients.sockets
         clients.on_queued_requests = self._request_cycle
-        self._direct, self._responder = direct, responder
+        self._direct, self._responder, self._peers = direct, responder, peers
         self._shedder, self._sender = clients.shedder, ResponseSender(clients)
-        self._admission = AdmissionRule(max(MAX_WAIT_SECONDS, 1.25 * clients.config.max_batch_delay))
+        self._admission = AdmissionRule(compute_max_wait(clients.config.max_batch_delay))
         self._loop = asyncio.get_running_loop()
         self._interval = interval
         self._queue = clients.sockets.queue
@@ -65,7 +75,9 @@ class Batcher:
     def _handle_readable(self) -> None:
         if not self._is_scheduled:
             self._read_at = time.monotonic()
-            if not self._answer_readable(self._read_at):
+            if self._answer_readable(self._read_at):
+                self._peers.follow_batcher(math.inf)
+            else:
                 self._is_scheduled = True
                 self._run_cycle()
 
@@ -143,12 +155,13 @@ class Batcher:
         if remaining_count > 0:
             responder.answer_batch(queue.pop_batch(remaining_count))
         admission.record_service(length - queue.length, started_at, time.monotonic(), queue.length > 0)
-        self._interval.set_limit(responder.interval_limit if remaining_count > 0 else LOCAL_INTERVAL)
+        forwarded_share = (responder if remaining_count > 0 else self._direct).forwarded_share
+        self._interval.set_limit(_REMOTE_INTERVAL if forwarded_share > _MIN_FORWARDED_SHARE else _LOCAL_INTERVAL)
 
     def _schedule_cycle(self) -> None:
         # Watching the sockets again takes Linux time in proportion to their number, so a busy process polls instead.
         is_polling = self._queue.length > 0 or self._admission.is_overloaded(self._read_at) or self._shedder.is_active()
-        seconds = self._interval.seconds
+        seconds, interval_end = self._interval.seconds, math.inf
         self._is_scheduled = is_polling or seconds > 0
         self._watch_sockets(not self._is_scheduled)
         if is_polling:
@@ -158,8 +171,9 @@ class Batcher:
             # Intervals end at multiples of the system time. All servers then exchange their messages together,
             # so that no message waits while its receiver ranks a batch.
             delay = seconds / 4 + -(time.time() + seconds / 4) % seconds
-            self._interval_start = self._read_at
+            self._interval_start, interval_end = self._read_at, time.monotonic() + delay
             if self._interval.start_interval():
-                self._loop.call_later(delay / 2, self._finish_first_half, time.monotonic() + delay)
+                self._loop.call_later(delay / 2, self._finish_first_half, interval_end)
             else:
                 self._loop.call_later(delay, self._finish_unobserved_interval)
+        self._peers.follow_batcher(interval_end)

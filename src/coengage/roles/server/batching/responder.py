@@ -21,9 +21,8 @@ from coengage.roles.server.reads.failover import ReadForwarder
 from coengage.roles.server.reads.retriever import Retriever, ServingSnapshot
 from coengage.roles.server.runtime.metrics import Counter
 from coengage.roles.server.shards.call import ShardCall
+from coengage.roles.server.shards.peer import SentMessage
 
-# The longest interval between batches at a moderate CPU utilization, without and with messages to other shards.
-LOCAL_INTERVAL, _REMOTE_INTERVAL = 0.002, 0.008
 _MAX_WAITING_REQUESTS = 4 * MAX_BATCH_SIZE  # For the answers of one other shard.
 
 
@@ -35,7 +34,7 @@ class Responder:
     def __init__(self, retriever: Retriever, clients: ConnectionGroup, forwarder: ReadForwarder) -> None:
         self._retriever, self._forwarder = retriever, forwarder
         self._sender, self._metrics = ResponseSender(clients), clients.metrics
-        self.interval_limit = LOCAL_INTERVAL  # For batches like the latest.
+        self.forwarded_share = 0.0  # Of the latest batch.
         self.running_count = 0  # Of the batches for which further batches should wait.
         self._waiting_counts: dict[int, int] = defaultdict(int)  # By shard.
 
@@ -122,16 +121,23 @@ class Responder:
             batch = self._refuse_invalid_rows(batch, errors)
             groups = engine.group_requests(batch.records)
         remote_count = sum([len(group.rows) for group in groups if group.shard != own_shard])
-        self.interval_limit = _REMOTE_INTERVAL if 4 * remote_count > batch.size else LOCAL_INTERVAL
+        self.forwarded_share = remote_count / max(batch.size, 1)
         for group in sorted(groups, key=lambda group: group.shard == own_shard):  # The messages are sent first.
             requests = batch if len(groups) == 1 else batch.select_rows(group.rows)
             if group.shard == own_shard:
                 self._answer_group(requests, group, snapshot)
-            elif self._waiting_counts[group.shard] < _MAX_WAITING_REQUESTS:
-                self._waiting_counts[group.shard] += requests.size
-                snapshot.send_group(group, functools.partial(self._answer_from_call, requests, group, snapshot))
             else:
-                self._sender.refuse_requests(requests, OVERLOAD_ERROR)
+                self.forward_group(requests, group, snapshot)
+
+    def forward_group(
+        self, batch: Batch, group: RequestGroup, snapshot: ServingSnapshot, sent: SentMessage | None = None
+    ) -> None:
+        """Answer another shard's requests, whose message a kernel may have `sent`."""
+        if sent or self._waiting_counts[group.shard] < _MAX_WAITING_REQUESTS:
+            self._waiting_counts[group.shard] += batch.size
+            snapshot.send_group(group, functools.partial(self._answer_from_call, batch, group, snapshot), sent)
+        else:
+            self._sender.refuse_requests(batch, OVERLOAD_ERROR)
 
     def _refuse_invalid_rows(self, batch: Batch, errors: Mapping[int, InvalidInputError]) -> Batch:
         """Return the other requests."""

@@ -26,8 +26,9 @@ _count_pending_bytes = declare_function("BIO_ctrl_pending", _LONG(_LONG))
 def create_session(
     context: ssl.SSLContext, incoming: ssl.MemoryBIO, outgoing: ssl.MemoryBIO
 ) -> tuple[ssl.SSLObject, int]:
-    """Return a server's session, and its address for the kernels or 0."""
-    return capture_session(lambda: context.wrap_bio(incoming, outgoing, server_side=True))
+    """Return a session, and its address for the kernels or 0."""
+    is_server = context.protocol != ssl.PROTOCOL_TLS_CLIENT
+    return capture_session(lambda: context.wrap_bio(incoming, outgoing, server_side=is_server))
 
 
 @compile_helper

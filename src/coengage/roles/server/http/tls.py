@@ -1,4 +1,4 @@
-"""TLS on the public port. This layer buffers nothing outside the session, so kernels can use the session in turn."""
+"""TLS for clients and shards. This layer buffers nothing outside the session, so kernels can use that in turn."""
 
 import asyncio
 import contextlib
@@ -76,6 +76,11 @@ class TlsTransport(asyncio.Transport, asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._protocol.connection_made(self)
+        if not self._session.server_side:
+            self.data_received(b"")  # Starts the handshake.
+
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        self._protocol = cast(asyncio.Protocol, protocol)
 
     def connection_lost(self, error: Exception | None) -> None:
         self._is_lost = True

@@ -11,7 +11,7 @@ import numba
 
 from coengage.jit.cache import KernelCache
 from coengage.retrieval.warmup import KERNEL_GROUPS, compile_kernels, is_compiled
-from coengage.roles.server.batching.direct import DIRECT_KERNELS, compile_direct_kernel
+from coengage.roles.server.batching.direct import DIRECT_KERNELS, compile_direct_kernels
 
 _POLL_INTERVAL = 0.1
 _KERNELS = [kernel for group in (*KERNEL_GROUPS, DIRECT_KERNELS) for kernel in group]
@@ -19,7 +19,7 @@ _KERNELS = [kernel for group in (*KERNEL_GROUPS, DIRECT_KERNELS) for kernel in g
 
 def compile_all_kernels() -> None:
     compile_kernels()
-    compile_direct_kernel()
+    compile_direct_kernels()
 
 
 def can_fill_kernel_cache() -> bool:

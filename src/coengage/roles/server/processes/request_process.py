@@ -19,10 +19,9 @@ from coengage.core.tasks import start_task
 from coengage.retrieval.options import parse_scenarios
 from coengage.retrieval.warmup import compile_event_loop_kernels
 from coengage.roles.server.app.routes import ROUTES
-from coengage.roles.server.batching.batcher import Batcher
-from coengage.roles.server.batching.direct import DirectResponder, compile_direct_kernel
+from coengage.roles.server.batching.direct import compile_direct_kernels
 from coengage.roles.server.batching.interval import BatchInterval
-from coengage.roles.server.batching.responder import Responder
+from coengage.roles.server.batching.request_path import create_request_path
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import HttpConnection
 from coengage.roles.server.http.connection_group import ConnectionGroup
@@ -43,7 +42,8 @@ from coengage.roles.server.runtime.metrics import SharedMetrics
 from coengage.roles.server.runtime.node_state import NodeState
 from coengage.roles.server.runtime.shared_memory import map_shared_file
 from coengage.roles.server.shards.client import ShardClient
-from coengage.roles.server.shards.service import MessageQueue, ShardService
+from coengage.roles.server.shards.link import LinkGroup
+from coengage.roles.server.shards.service import ShardService
 from coengage.roles.server.versions.loaded_version import LoadedVersion, VersionLocation, open_version, release_version
 from coengage.roles.server.versions.routes import ShardRoute
 from coengage.transport.peer_transport import PeerTransport
@@ -97,17 +97,17 @@ class RequestProcess:
         configure_logging(config.node.name)
         metrics = SharedMetrics(settings.node_state.metrics_path, process_index)
         metrics.register_process()
-        self._shards, self._peer_messages = ShardClient(config, metrics), MessageQueue()
+        self._links = LinkGroup(config)
+        self._shards = ShardClient(config, metrics, self._links)
         retriever = Retriever(config, settings.node_state, self._versions, self._shards, self._confirm_version)
         self._forwarder = ReadForwarder(config)
         self._clients = ConnectionGroup(metrics, config.serving)
         arrival_sums = map_shared_file(settings.arrival_sums_path).cast("d")
         interval = BatchInterval(config.serving.max_batch_delay, arrival_sums, process_index)
-        responder = Responder(retriever, self._clients, self._forwarder)
-        batcher = Batcher(self._clients, DirectResponder(retriever, self._clients), responder, interval)
+        self._path = create_request_path(retriever, self._clients, self._links, self._forwarder, interval)
         reads, main_process = ReadRunner(retriever, self._clients.read_memory), MainProcessClient(self.channel)
         routes, access = RouteTable(ROUTES), AccessPolicy(config.security.api_keys)
-        ingest = IngestClient(settings.ingest_connector)
+        batcher, ingest = self._path.batcher, IngestClient(settings.ingest_connector)
         self._router = Router(routes, access, retriever, batcher, reads, self._forwarder, main_process, ingest, metrics)
         self._peer_router = PeerRouter(retriever, reads)
         await self.reload_settings(settings)
@@ -135,7 +135,7 @@ class RequestProcess:
     async def load_version(self, files: VersionLocation) -> None:
         async with self._version_lock:
             loaded = await open_version(files, self._config.serving)
-            await asyncio.to_thread(compile_direct_kernel)
+            await asyncio.to_thread(compile_direct_kernels)
             await asyncio.to_thread(lambda: loaded.engine)  # It allocates huge pages.
             loaded.engine.set_scenario_counts(self._clients.metrics.scenario_counts, self._scenario_names)
             self._versions[files.version] = loaded
@@ -147,6 +147,7 @@ class RequestProcess:
 
     async def unload_version(self, version: int) -> None:
         async with self._version_lock:
+            self._path.calls.adopt_all_calls()
             await release_version(self._versions, version)
 
     async def start_serving(self) -> None:
@@ -186,8 +187,8 @@ class RequestProcess:
         await self._peer_transport.accept(lambda: HttpConnection(self._clients, self._peer_router), connection)
 
     async def _serve_peer(self, connection: socket.socket) -> None:
-        service = ShardService(self._versions, self._peer_messages)
-        await self._peer_transport.accept(lambda: service, connection)
+        service = ShardService(self._versions, self._path.peer_messages, self._links)
+        await self._links.transport.accept(lambda: service, connection)
 
 
 def _create_channel() -> ControlChannel:

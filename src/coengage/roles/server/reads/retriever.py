@@ -1,6 +1,7 @@
 """Runs reads on the served version. Every response with a version passes the lease and staleness checks here."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any
 
@@ -19,6 +20,7 @@ from coengage.roles.server.http.responses import get_json_response_head
 from coengage.roles.server.runtime.node_state import NodeState
 from coengage.roles.server.shards.call import ShardCall
 from coengage.roles.server.shards.client import ShardClient
+from coengage.roles.server.shards.peer import SentMessage
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 from coengage.roles.server.versions.state import ServingState, SharedServingState
 
@@ -84,11 +86,12 @@ class ServingSnapshot:
         """Return the flag of a read that Python ranks. A kernel combines the envelope and `lacks_records` likewise."""
         return self._is_late() or self.loaded.completeness.lacks_records(request)
 
-    def get_healthy_seconds(self) -> float:
-        """Return for how long the lease lasts at least, and no response needs the flag `stale` or `pool_degraded`."""
+    def get_valid_seconds(self, envelope: Envelope) -> float:
+        """Return for how long at least the lease lasts, the log doesn't lag, and `envelope` needs no further flag."""
         loaded, stale_after = self.loaded, self._retriever.config.stale_after
-        lag = max(loaded.get_log_lag(), loaded.get_pool_lag())
-        return min(self.state.lease_deadline - read_clock(), stale_after - self.state.get_age(), loaded.max_lag - lag)
+        lag = max(loaded.get_log_lag(), 0.0 if envelope.pool_degraded else loaded.get_pool_lag())
+        fresh_seconds = math.inf if envelope.stale else stale_after - self.state.get_age()
+        return min(self.state.lease_deadline - read_clock(), fresh_seconds, loaded.max_lag - lag)
 
     def check_staleness(self) -> bool:
         """Return whether responses are stale, or raise UnavailableError if the policy refuses them."""
@@ -109,8 +112,10 @@ class ServingSnapshot:
         replies = {index: result[groups[index].shard] for index, result in zip(remote_groups, results, strict=True)}
         return self.loaded.engine.collect_responses(groups, replies, self._create_envelope(http_head))
 
-    def send_group(self, group: RequestGroup, on_finished: Callable[[ShardCall], None]) -> None:
-        self._retriever.shards.send_message(self.state.version, group.shard, group.message, on_finished)
+    def send_group(
+        self, group: RequestGroup, on_finished: Callable[[ShardCall], None], sent: SentMessage | None = None
+    ) -> None:
+        self._retriever.shards.send_message(self.state.version, group.shard, group.message, on_finished, sent)
 
     async def explain(self, request: Request) -> dict[str, Any]:
         replies = await self._read_shards(request_explanation(self.loaded.engine, request))

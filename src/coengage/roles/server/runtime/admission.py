@@ -11,6 +11,11 @@ _AVERAGING_SECONDS = 0.05
 _INITIAL_REQUEST_SECONDS = 40e-6
 
 
+def compute_max_wait(max_batch_delay: float) -> float:
+    """Return the `max_wait` of a queue whose requests arrive in batches."""
+    return max(MAX_WAIT_SECONDS, 1.25 * max_batch_delay)
+
+
 class AdmissionRule:
     """A queue holds the requests that it can serve within `max_wait` seconds, and more for up to BURST_SECONDS.
 

@@ -45,7 +45,9 @@ UNKNOWN_ROUTE = MAX_ROUTE_COUNT - 1  # The index of the requests that match no r
 _STATUS_LIMIT = 600
 # A row starts with the responses of the retrieval routes, in the column of their status.
 _COLUMNS: dict[int | Counter, int] = {key: column for column, key in enumerate((*range(_STATUS_LIMIT), *Counter))}
-BATCH_COLUMN, DEGRADED_COLUMN = _COLUMNS[Counter.BATCHES], _COLUMNS[Counter.DEGRADED_RESPONSES]
+BATCH_COLUMN = _COLUMNS[Counter.BATCHES]
+STALE_COLUMN, DEGRADED_COLUMN = _COLUMNS[Counter.STALE_RESPONSES], _COLUMNS[Counter.DEGRADED_RESPONSES]
+SHARD_READ_COLUMN, SHARD_READ_BYTES_COLUMN = _COLUMNS[Counter.SHARD_READS], _COLUMNS[Counter.SHARD_READ_BYTES]
 _PROCESS_ID_COLUMN = len(_COLUMNS)
 _INGEST_SUM_COLUMN = _PROCESS_ID_COLUMN + 1  # In microseconds. The buckets follow it.
 _LATENCY_SUM_COLUMN = _INGEST_SUM_COLUMN + len(INGEST_BOUNDS) + 2  # In microseconds.

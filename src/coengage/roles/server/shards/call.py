@@ -9,17 +9,14 @@ from coengage.core.replica_choice import choose_replica
 from coengage.core.retry_budget import RetryBudget
 from coengage.core.rows import Buffer
 from coengage.roles.server.shards.hedge_delay import MAX_HEDGE_DELAY
+from coengage.roles.server.shards.link_kernels import DEGRADED, FRESH, LAGGING, OVERLOADED, READ
 from coengage.roles.server.shards.peer import (
     AVOIDED,
-    DEGRADED,
-    FRESH,
     HEALTHY,
-    LAGGING,
     OVERDUE,
     OVERDUE_SECONDS,
-    OVERLOADED,
-    READ,
     UNRESPONSIVE,
+    SentMessage,
     ShardPeer,
 )
 
@@ -58,21 +55,21 @@ class ShardCall:
     def message_count(self) -> int:
         return len(self._tried_peers)
 
-    def start(self, hedge_delay: float) -> None:
-        self._budget.record_read(read_clock())
+    def start(self, hedge_delay: float, sent: SentMessage | None = None) -> None:
+        self._budget.record_read(now := read_clock())
+        delay = max(sent.sent_at + hedge_delay - now, 0) if sent else hedge_delay
         # The timeout is counted in timer expirations, so that a pause of this process doesn't exhaust it.
-        self._timer: asyncio.Handle = self._loop.call_later(hedge_delay, self._hedge_message, hedge_delay)
-        if not self._send_message(UNRESPONSIVE):
+        self._timer: asyncio.Handle = self._loop.call_later(delay, self._hedge_message, hedge_delay)
+        if sent:
+            self._tried_peers, self._outstanding_count = [sent.get_peer()], 1
+            sent.get_peer().expect_reply(sent.call_id, sent.sent_at, self._receive_reply)
+        elif not self._send_message(UNRESPONSIVE):
             self._fail()
 
     def _send_message(self, worst_health: int, needs_budget: bool = False) -> bool:
         """Send it to one of the healthiest untried replicas. Return False if none has `worst_health` or better."""
         now = read_clock()
-        ranks = {
-            peer: (peer.check_health(now), now < peer.degraded_until)
-            for peer in self._replicas
-            if peer not in self._tried_peers
-        }
+        ranks = {peer: peer.get_rank(now) for peer in self._replicas if peer not in self._tried_peers}
         if not ranks or (best_rank := min(ranks.values()))[0] > worst_health:
             return False
         if needs_budget and not self._budget.acquire_retry():

@@ -3,11 +3,13 @@
 See journal/measurements/requests/network-tail.md.
 """
 
+import math
+
 MIN_HEDGE_DELAY = 0.004
 MAX_HEDGE_DELAY = 0.25
 _INITIAL_HEDGE_DELAY = 0.02
 _HEDGED_SHARE = 0.05
-_STEP = 0.02
+_STEP, _MAX_STEP_COUNT = 0.02, 32
 
 
 class HedgeDelay:
@@ -17,7 +19,9 @@ class HedgeDelay:
         self.seconds = _INITIAL_HEDGE_DELAY
 
     def observe_latency(self, latency: float) -> None:
-        if latency > self.seconds:
-            self.seconds = min(self.seconds * (1 + _STEP * (1 - _HEDGED_SHARE)), MAX_HEDGE_DELAY)
-        elif self.seconds > MIN_HEDGE_DELAY:
-            self.seconds *= 1 - _STEP * _HEDGED_SHARE
+        self.observe_replies(1, latency > self.seconds)
+
+    def observe_replies(self, count: int, late_count: int) -> None:
+        """`late_count` of `count` replies took longer than `seconds`."""
+        factor = math.exp(_STEP * min(count, _MAX_STEP_COUNT) * (late_count / count - _HEDGED_SHARE))
+        self.seconds = min(max(self.seconds * factor, MIN_HEDGE_DELAY), MAX_HEDGE_DELAY)
