@@ -131,6 +131,7 @@ and link its successor from its first paragraph.
 - [Pages, checksums and versions of etcd](decisions/storage/etcd-values-and-versions.md)
 - [An unmodified etcd](decisions/storage/stock-etcd.md)
 - [Storage recovery: wait rather than guess](decisions/storage/storage-recovery.md)
+- [Changing the storage set](decisions/storage/storage-set.md)
 
 ### Clients
 

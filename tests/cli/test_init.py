@@ -38,7 +38,6 @@ def test_second_run_adds_nodes_with_the_same_secrets(tmp_path):
     assert run_cli("init", "--output-directory", tmp_path, *ROLE_ARGUMENTS).returncode == 0
     contents = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
     assert all(path.stat().st_mode & 0o077 == 0 for path in contents)
-    assert "storage nodes are fixed" in run_cli("init", "--output-directory", tmp_path, *ROLE_ARGUMENTS).stderr
     assert run_cli("init", "--output-directory", tmp_path, "--servers", f"{HOST},new.example").returncode == 0
     assert all(path.read_bytes() == content for path, content in contents.items())
 

@@ -11,9 +11,9 @@ from coengage.roles.storage import admission, voters
 from coengage.roles.storage.admission import Action, MemberState, Observation, decide_action
 from coengage.roles.storage.etcd_wal import LogPosition
 from coengage.roles.storage.voters import VoterRecord
-from tests.support.storage_simulation import run_schedules
+from tests.support.storage_simulation import ChangeSimulation, run_schedules
 
-SCHEDULE_COUNT = 2000
+SCHEDULE_COUNT, CHANGE_SCHEDULE_COUNT = 2000, 400
 EXCLUSION = VoterRecord(change_count=2, excluded=frozenset([2]), exclusion_position=LogPosition(2, 5))
 
 
@@ -58,6 +58,12 @@ def test_fault_schedules_lose_no_write_and_end_with_all_members():
     for kind in ("faults", "writes", "lost disks", "exclusions", "readmissions", "recoveries"):
         assert counts[kind] >= SCHEDULE_COUNT / 2, kind
     assert counts["avoidable recoveries"] == 0
+
+
+def test_changes_of_the_set_lose_no_write_and_complete():
+    counts = run_schedules(range(CHANGE_SCHEDULE_COUNT), simulation_type=ChangeSimulation)
+    for kind in ("add", "remove", "replace", "changes", "lost disks", "exclusions", "recoveries"):
+        assert counts[kind] >= CHANGE_SCHEDULE_COUNT / 20, kind
 
 
 def test_removed_member_with_the_newest_log_needs_no_operator():

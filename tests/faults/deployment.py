@@ -70,6 +70,7 @@ class Deployment:
         options |= {option: ",".join(values) for option, values in hosts.items()}
         arguments = [f"--{name}={value}" for name, value in options.items()]
         subprocess.run([*_COMMAND, "init", "--no-public-tls", *arguments], check=True, capture_output=True)
+        self.config_directory = config_directory
         paths = sorted(config_directory.glob("hosts/*/*.toml"), key=lambda path: path.name)
         self.nodes = [Node(self, path, directory) for path in paths]
         self.config = override_config(self.nodes[0].config, **settings)  # A node's file has only its role's settings.
@@ -83,6 +84,16 @@ class Deployment:
 
     def get_nodes(self, role):
         return [node for node in self.nodes if node.role == role]
+
+    async def add_storage_node(self, host, environment=None):
+        """Start a node that waits for `coengage storage add` or `replace`."""
+        command = [*_COMMAND, "init", "--output-directory", self.config_directory, "--storage", host]
+        await asyncio.to_thread(subprocess.run, command, check=True, capture_output=True)
+        path = max((self.config_directory / "hosts" / host).glob("storage-*.toml"), key=os.path.getmtime)
+        self.nodes.append(node := Node(self, path, self.config_directory.parent))
+        node.environment = environment
+        node.start_process()
+        return node
 
     def get_zone_nodes(self, zone):
         return [node for node in self.nodes if node.zone == zone]

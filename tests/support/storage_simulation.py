@@ -7,12 +7,14 @@ import random
 from collections import Counter
 from typing import NamedTuple
 
+from coengage.config.storage_nodes import compute_majority
 from coengage.roles.storage import admission, voters
 from coengage.roles.storage.etcd_wal import LogPosition
 from coengage.roles.storage.voters import Member, VoterRecord
 
 PHASE_COUNT = 14
 HEALING_STEP_COUNT = 6000
+HOST_COUNT = 10  # Of a schedule that changes the storage set.
 
 
 class Entry(NamedTuple):
@@ -74,11 +76,10 @@ class Node:
 
 
 class Simulation:
-    def __init__(self, seed, admission_module, voters_module):
+    def __init__(self, seed, admission_module, voters_module, node_count=None):
         self.admission, self.voters = admission_module, voters_module
         self.random, self.counts = random.Random(seed), Counter()
-        self.node_count = 5 if seed % 4 == 0 else 3
-        self.majority = self.node_count // 2 + 1
+        self.node_count = node_count or (5 if seed % 4 == 0 else 3)
         self.committed = Entry(LogPosition(2, 1), tuple(range(self.node_count)), VoterRecord(), (0,))
         self.nodes = [
             Node(index, Disk(VoterRecord(), index, 2, self.committed, self.committed))
@@ -91,7 +92,7 @@ class Simulation:
     def run(self):
         for node in self.nodes:
             self.start_process(node)
-        if self.node_count == 3 and self.random.random() < 0.3:
+        if len(self.nodes) == 3 and self.random.random() < 0.3:
             scripts = self.hide_readmission, self.resume_excluded_member, self.pause_readmitted_node
             self.random.choice(scripts)(*self.random.sample(self.nodes, 3))
         for _ in range(PHASE_COUNT):
@@ -103,17 +104,40 @@ class Simulation:
             self.heal_node(node)
         for step_index in range(0, HEALING_STEP_COUNT, 20):
             self.run_steps(20)
-            if all(node.is_voting and node.disk.has_history(self.committed.history) for node in self.nodes):
+            if self.is_healed():
                 return
             for node in self.nodes:
                 node.has_crashed &= step_index % 1000 != 500
-            if step_index % 2000 == 1000 and self.committed.record.removal:
+            if step_index % 2000 == 1000 and self.may_need_recovery():
                 self.counts["final recoveries"] += 1
                 self.counts["avoidable recoveries"] += any(
-                    node.disk.log and not node.disk.is_corrupt for node in self.nodes
+                    node.disk.log and not node.disk.is_corrupt for node in self.get_set_nodes()
                 )
-                self.recover(self.nodes[0])
+                self.recover(self.get_set_nodes()[0])
         assert self.has_lost_majority, "stuck: the cluster did not recover although all nodes run"
+
+    @property
+    def majority(self):
+        return self.get_majority(self.committed.record)
+
+    def get_majority(self, record):
+        return compute_majority(
+            len(record.get_indexes(self.node_count) - {record.find_uncertain_index(self.node_count)})
+        )
+
+    def get_set_nodes(self):
+        return [self.nodes[index] for index in sorted(self.committed.record.get_indexes(self.node_count))]
+
+    def is_healed(self):
+        nodes = self.get_set_nodes()
+        are_voting = all(node.is_voting and node.disk.has_history(self.committed.history) for node in nodes)
+        return are_voting and not self.committed.record.change
+
+    def may_need_recovery(self):
+        return self.committed.record.removal
+
+    def can_lose_disk(self, node, _disk):
+        return sum(peer.is_lost or peer is node for peer in self.nodes) < self.majority
 
     def run_steps(self, step_count):
         """Stop early at some changes of the record or of the running members, so that a fault follows at once."""
@@ -201,12 +225,12 @@ class Simulation:
             case "pause supervisor":
                 node.is_supervisor_paused = True
             case "cut link":
-                self.cut_links = set() if self.cut_links else {frozenset(self.random.sample(range(self.node_count), 2))}
-            case "lose disk" if sum(peer.is_lost or peer is node for peer in self.nodes) < self.majority:
+                self.cut_links = set() if self.cut_links else {frozenset(self.random.sample(range(len(self.nodes)), 2))}
+            case "lose disk" if self.can_lose_disk(node, node.disk):
                 old_disks = self.random.choice(node.snapshots), self.random.choice(node.snapshots[-3:])
-                self.replace_disk(
-                    node, self.random.choice([*old_disks * 2, Disk(), node.disk._replace(is_corrupt=True)])
-                )
+                disk = self.random.choice([*old_disks * 2, Disk(), node.disk._replace(is_corrupt=True)])
+                if self.can_lose_disk(node, disk):
+                    self.replace_disk(node, disk)
             case "recover":
                 self.recover(node)
 
@@ -233,7 +257,8 @@ class Simulation:
             self.counts["recoveries"] += 1
             for index in {*awaited_indexes, *filter(record.is_removing, states)}:
                 self.nodes[index].is_lost |= index not in states or self.nodes[index].disk.log is not None
-            if sum(peer.is_lost for peer in self.nodes) >= self.majority:
+            is_quorum_forced = observation.uncertain_index in record.abandoned
+            if is_quorum_forced or sum(peer.is_lost for peer in self.get_set_nodes()) >= self.majority:
                 self.committed, self.has_lost_majority = self.committed._replace(history=()), True
             self.committed = self.committed._replace(record=record)
             for peer in peers:
@@ -270,7 +295,10 @@ class Simulation:
         if len(followers) <= len(set(applied.member_ids) - {None}) // 2:
             return None
         assert leader.disk.has_history(self.committed.history), "lost: a quorum lacks a committed write"
-        assert len(followers) >= self.majority, "minority: a write has fewer copies than a majority of all nodes"
+        majority = self.get_majority(log.record)
+        assert len(followers) >= majority, "minority: a write has fewer copies than a majority of all nodes"
+        outside = log.record.outside - {log.record.find_uncertain_index(self.node_count)}
+        assert not any(peer.index in outside for peer in followers), "outside: such a node votes"
         if entry.record.recovery_count == leader.disk.record.recovery_count:
             assert not any(peer.index in entry.record.excluded for peer in followers), "excluded: such a node votes"
         leader.is_leader, self.committed = leader.disk.member_id in entry.member_ids, entry
@@ -321,12 +349,19 @@ class Simulation:
 
     def collect_states(self, node):
         states = {}
-        for peer in self.nodes:
+        for peer in self.list_peers(node):
             if peer is not node and self.can_reach(node, peer) and not peer.is_supervisor_paused:
+                self.receive_request(peer, node.disk.record)
                 states[peer.index] = self.get_state(peer)
                 self.adopt_record(node, peer.disk.record)
                 yield
         return states | {node.index: self.get_state(node)}
+
+    def list_peers(self, _node):
+        return self.nodes
+
+    def receive_request(self, node, record):
+        """A node of a fixed set also learns each record by its own requests."""
 
     def replace_record(self, node, old, new):
         self.has_changed = True
@@ -338,14 +373,14 @@ class Simulation:
         while entry := self.commit_entry(node):
             self.adopt_record(node, entry.record)
             yield
+            members = {
+                index: Member(index, member_id, member_id in self.started_ids)
+                for index, member_id in enumerate(entry.member_ids)
+                if member_id is not None
+            }
             if entry.record.recovery_count < node.disk.record.recovery_count:
-                step = node.disk.record.create_successor(removal=None)
+                step = self.voters.plan_recovery_commit(node.disk.record, members, self.node_count)
             else:
-                members = {
-                    index: Member(index, member_id, member_id in self.started_ids)
-                    for index, member_id in enumerate(entry.member_ids)
-                    if member_id is not None
-                }
                 step = self.voters.plan_exclusion_step(
                     entry.record, members, entry.position, self.node_count, node.index, requested_indexes
                 )
@@ -357,11 +392,15 @@ class Simulation:
                 self.replace_record(node, entry.record, step)
             else:
                 states = yield from self.collect_states(node)
-                if hasattr(step, "member_id") and not self.admission.can_remove_member(
-                    entry.record, entry.position, states, self.majority
-                ):
+                if node.disk.record.addresses and node.disk.record.version != entry.record.version:
                     return
-                self.commit_entry(node, lambda entry, step=step: self.change_members(entry, step))
+                majority = self.admission.Observation(self.node_count, node.index, states).removal_majority
+                is_removal = hasattr(step, "member_id") and entry.record.removal
+                if is_removal and not self.admission.can_remove_member(entry.record, entry.position, states, majority):
+                    return
+                is_applied = self.commit_entry(node, lambda entry, step=step: self.change_members(entry, step))
+                if is_applied and step == (node.index,) and node.index in entry.record.outside and node.is_running:
+                    return True
             yield
 
     def change_members(self, entry, step):
@@ -372,6 +411,7 @@ class Simulation:
                 "removed_ids": entry.removed_ids | {step.member_id},
             }
         index = step.node_index
+        member_ids += (None,) * (index + 1 - len(member_ids))
         member_id = self.create_number() if member_ids[index] is None else member_ids[index]
         return {"member_ids": (*member_ids[:index], member_id, *member_ids[index + 1 :])}
 
@@ -379,14 +419,21 @@ class Simulation:
         """Any node that misses one request counts as absent: safety must not depend on the timeout."""
         while True:
             states = yield from self.collect_states(node)
-            yield from self.advance_exclusions(node, set(range(self.node_count)) - states.keys())
-            if (entry := self.commit_entry(node)) and entry.record.is_removing(node.index):
+            yield from self.advance_exclusions(node, set(range(len(self.nodes))) - states.keys())
+            entry, record = self.commit_entry(node), node.disk.record
+            if entry and entry.record.is_removing(node.index) and len(record.get_indexes(self.node_count)) > 2:
+                self.start_process(node)
+            is_outside = node.index in record.outside and node.index != record.find_uncertain_index(self.node_count)
+            if is_outside or (not entry and record.is_obsolete(node.disk.position)):
                 self.start_process(node)
             yield
 
     def admit_member(self, node):
         has_segments, readmission = False, None
         while True:
+            while node.index >= (len(node.disk.record.addresses) or self.node_count):
+                yield from self.collect_states(node)
+                yield
             was_running = node.is_running
             states = yield from self.collect_states(node)
             if entry := self.commit_entry(node):
@@ -397,7 +444,7 @@ class Simulation:
                 self.node_count, node.index, states, entry is not None, has_segments, readmission
             )
             action = self.admission.decide_action(observation).action.name
-            node.is_running = action == "START"
+            node.is_running = action in ("START", "ADD_SELF")
             if observation.record.is_uncommitted_recovery and not node.disk.log:
                 node.disk = node.disk._replace(is_joining=True)
             yield
@@ -405,6 +452,12 @@ class Simulation:
                 case "START" if was_running:
                     self.start_member(node, states[node.index].has_log)
                     has_segments, readmission = False, None
+                case "ADD_SELF" if was_running:
+                    node.disk = node.disk._replace(is_joining=True)
+                    if (yield from self.advance_exclusions(node, [])):
+                        self.start_member(node, has_log=False)
+                case "SWITCH_SET":
+                    self.replace_record(node, observation.record, self.voters.plan_switch(observation.record))
                 case "EXCLUDE_SELF":
                     yield from self.advance_exclusions(node, [node.index])
                 case "DISCARD_LOG":
@@ -425,7 +478,8 @@ class Simulation:
     def start_member(self, node, has_log):
         if not has_log:  # An empty member asks any running peer for its ID.
             peers = [peer for peer in self.nodes if peer.is_voting and peer.disk.log and self.can_reach(node, peer)]
-            member_id = self.random.choice(peers).disk.applied.member_ids[node.index] if peers else None
+            member_ids = self.random.choice(peers).disk.applied.member_ids if peers else ()
+            member_id = dict(enumerate(member_ids)).get(node.index)
             node.disk = Disk(node.disk.record, member_id, is_joining=self.get_state(node).is_joining)
         node.has_crashed = node.lacks_own_removal = False
         node.is_running = node.is_voting = not node.disk.is_corrupt and node.disk.member_id is not None
@@ -434,10 +488,95 @@ class Simulation:
         self.has_changed = True
 
 
-def run_schedules(seeds, admission_module=admission, voters_module=voters):
+class ChangeSimulation(Simulation):
+    """An operator also adds, removes and replaces nodes, from a set of 1, 3 or 5."""
+
+    def __init__(self, seed, admission_module, voters_module):
+        super().__init__(seed, admission_module, voters_module, node_count=(1, 3, 3, 5)[seed % 4])
+        self.nodes.append(Node(self.node_count, Disk()))  # The last node waits for its addition.
+
+    def run_steps(self, step_count):
+        step_count = step_count * len(self.nodes) // 3  # Removed nodes take steps too.
+        for _ in range(0, step_count, 50):
+            self.finish_change()
+            super().run_steps(min(step_count, 50))
+            if self.has_changed and self.random.random() < 0.3:
+                return
+
+    def may_need_recovery(self):
+        return True
+
+    def inject_fault(self, node):
+        if self.random.random() < 0.4:
+            self.start_change()
+            self.run_steps(self.random.choice([0, 20, 50, 200]))
+        candidates = [
+            *self.get_set_nodes(),
+            *(peer for peer in self.nodes if self.committed.record.is_changing(peer.index)),
+        ]
+        super().inject_fault(self.random.choice([*candidates, node]))
+
+    def can_lose_disk(self, node, disk):
+        """Only a minority of the current set may be lost, and of any earlier set that a disk still has."""
+        record = self.committed.record
+        records = [disk.record, *(peer.disk.record for peer in self.nodes if peer.is_lost)]
+        sets = {other.get_indexes(self.node_count) for other in (record, *records)}
+        if record.change:
+            sets.add(record.get_indexes(self.node_count) - {record.change.leaving_index})
+        lost_indexes = {node.index, *record.outside, *(peer.index for peer in self.nodes if peer.is_lost)}
+        return all(len(indexes & lost_indexes) < compute_majority(len(indexes)) for indexes in sets)
+
+    def list_peers(self, node):
+        record = node.disk.record
+        indexes = record.get_indexes(self.node_count)
+        return [peer for peer in self.nodes if peer.index in indexes or record.is_changing(peer.index)]
+
+    def receive_request(self, node, record):
+        self.adopt_record(node, record)
+
+    def observe_set(self):
+        """Return a voting node and its observation, as in set_changes.py."""
+        node = self.random.choice(self.get_set_nodes())
+        if not node.is_voting or node.is_paused or not (entry := self.commit_entry(node)):
+            return None, None
+        self.adopt_record(node, entry.record)
+        peers = [peer for peer in self.list_peers(node) if self.can_reach(node, peer) and not peer.is_supervisor_paused]
+        states = {peer.index: self.get_state(peer) for peer in (*peers, node)}
+        return node, self.admission.Observation(self.node_count, node.index, states)
+
+    def start_change(self):
+        node, observation = self.observe_set()
+        if not node or (record := observation.record).change or any(peer.is_lost for peer in self.get_set_nodes()):
+            return
+        indexes = sorted(record.get_indexes(self.node_count))
+        kinds = ["add"] * (len(indexes) < 6) + ["remove"] * (len(indexes) > 1) + ["replace"] * (len(indexes) > 2)
+        kind = self.random.choice(kinds)
+        leaving_index = None if kind == "add" else self.random.choice(indexes)
+        if self.admission.find_obstacle(observation, kind != "remove", leaving_index):
+            return
+        addresses = record.addresses or ("",) * self.node_count
+        if kind != "remove" and len(addresses) >= HOST_COUNT:
+            return
+        self.replace_record(
+            node, record, self.voters.plan_change(record, addresses, None if kind == "remove" else "", leaving_index)
+        )
+        self.counts[kind] += 1
+        if len(self.nodes) < len(addresses) + 2:
+            self.nodes.append(Node(len(self.nodes), Disk()))
+            self.start_process(self.nodes[-1])
+
+    def finish_change(self):
+        if (change := self.committed.record.change) and change.stage == "settling":
+            node, observation = self.observe_set()
+            if node and observation.record.change == change and self.admission.is_settled(observation):
+                successor = observation.record.create_successor(change=None)
+                self.counts["changes"] += bool(self.replace_record(node, observation.record, successor))
+
+
+def run_schedules(seeds, admission_module=admission, voters_module=voters, simulation_type=Simulation):
     counts = Counter()
     for seed in seeds:
-        simulation = Simulation(seed, admission_module, voters_module)
+        simulation = simulation_type(seed, admission_module, voters_module)
         try:
             simulation.run()
         except AssertionError as error:

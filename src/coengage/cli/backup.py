@@ -20,6 +20,7 @@ from coengage.log.archive.store import has_running_calls
 from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.verification import ReportProgress, describe_losses, verify_backup
 from coengage.log.metadata.restore_state import read_restored_publication
+from coengage.log.metadata.storage_set import load_storage_set
 from coengage.publication.commands import read_status
 from coengage.publication.records import GraphSummary
 from coengage.publication.store import read_aggregates
@@ -42,7 +43,8 @@ def load_cluster_config(data_directory: Path | None, config_path: Path | None) -
         raise click.UsageError(f"no cluster is running in {data_directory}: start it with `coengage up`")
     if data_directory:
         return load_config(data_directory / "config" / "controller-0.toml")
-    return load_config(config_path, os.environ)
+    load_storage_set(config := load_config(config_path, os.environ))
+    return config
 
 
 async def _read_window_time(etcd: EtcdClient, graph: GraphSummary) -> int:

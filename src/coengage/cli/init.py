@@ -22,18 +22,22 @@ from coengage.cli.node_files import (
 )
 from coengage.cli.options import LocalPath
 from coengage.config import Config, parse_config, read_config_values
-from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope, compute_majority
+from coengage.config.cluster import NAME_PATTERN, PORTS_PER_NODE, NodeConfig, Role, Scope
+from coengage.config.storage_nodes import find_majority_host
 from coengage.core.errors import InvalidInputError
 from coengage.transport.credentials import (
     CertifiedKey,
+    certify_storage_hosts,
     create_authority,
     issue_public_certificate,
     read_certificate_hosts,
     write_credentials,
 )
+from coengage.transport.security import TlsFiles
 
 _BOOTSTRAP_WINDOW = datetime.timedelta(days=1)
 _SECRETS_NAME = "secrets"
+_AUTHORITY_KEY_NAME = "authority-key.pem"
 _PUBLIC_AUTHORITY_NAMES = ("public-authority.pem", "public-authority-key.pem")
 _DEFAULT_NODE = NodeConfig()
 
@@ -101,7 +105,8 @@ def command(
 
     HOSTS are host names or IPv4 addresses, separated by commas. Name a host twice for two nodes on it.
     HOST@ZONE also names the host's failure domain, over which replicas are spread.
-    With the output directory of an earlier run, this adds servers, controllers or workers to that cluster.
+    With the output directory of an earlier run, this adds nodes to that cluster. A storage node then waits for
+    `coengage storage add` or `replace`.
     """
     shared_path = output_directory / SHARED_CONFIG_NAME
     is_new_cluster = not shared_path.exists()
@@ -114,8 +119,6 @@ def command(
     base = override_config(base, node={key: value for key, value in node_options.items() if value is not None})
     if is_new_cluster:
         shared = _create_shared_config(base, hosts_by_role)
-    elif hosts_by_role["storage"]:
-        raise InvalidInputError(f"{shared_path} exists, and a cluster's storage nodes are fixed: omit --storage")
     else:
         current = read_current_settings(output_directory, existing_configs, base, bool(hosts_by_role["server"]))
         if current != parse_config(read_config_values(shared_path)):
@@ -127,13 +130,22 @@ def command(
     configs = list(_plan_nodes(shared, hosts_by_role, existing_nodes))
     authority_path, authority_key_path = (output_directory / name for name in _PUBLIC_AUTHORITY_NAMES)
     needs_certificates = not no_public_tls and not shared.security.tls_certificate
+    credentials = output_directory / _SECRETS_NAME, hosts_by_role["storage"], output_directory / _AUTHORITY_KEY_NAME
     if is_new_cluster:
-        write_credentials(output_directory / _SECRETS_NAME, hosts_by_role["storage"])
+        write_credentials(*credentials)
         if needs_certificates:
             # The random part lets a client trust the authorities of several clusters.
             name = f"CN=coengage public authority {secrets.token_hex(4)}"
             create_authority(name).write_files(authority_path, authority_key_path)
         write_config(shared_path, shared)
+    elif hosts_by_role["storage"] and certify_storage_hosts(*credentials):
+        for directory in output_directory.glob(f"hosts/*/{_SECRETS_NAME}"):
+            shutil.copy(TlsFiles.from_directory(output_directory / _SECRETS_NAME).authority, directory)
+        click.echo(
+            f"{output_directory} had no {_AUTHORITY_KEY_NAME}, so the new hosts have a further authority. First copy "
+            f"hosts/HOST/{_SECRETS_NAME} to each existing host, and restart its nodes, one at a time.",
+            err=True,
+        )
     authority = None
     if needs_certificates and authority_path.exists():  # Added servers have TLS only if the first ones do.
         authority = CertifiedKey.read_files(authority_path, authority_key_path)
@@ -147,6 +159,8 @@ def command(
         write_config(path, remove_unused_settings(config, get_role(config.node)))
         shutil.copytree(output_directory / _SECRETS_NAME, path.parent / _SECRETS_NAME, dirs_exist_ok=True)
         click.echo(f"{config.node.host}: coengage node {get_role(config.node)} --config {path}")
+        if get_role(config.node) == "storage" and not is_new_cluster:
+            click.echo(f"Once it runs: coengage storage add {config.node.address} --config {shared_path}", err=True)
     click.echo(f"Copy {output_directory}/hosts/HOST to each host. The API keys are in {shared_path}.", err=True)
     if authority:
         click.echo(f"Clients use https://, and must trust {authority_path} (COENGAGE_CA_FILE).", err=True)
@@ -175,9 +189,8 @@ def _create_shared_config(base: Config, hosts_by_role: dict[str, list[str]]) -> 
     if (server_count := len(hosts_by_role["server"])) < base.serving.shards:
         raise InvalidInputError(f"serving.shards={base.serving.shards} needs as many servers, got {server_count}")
     storage_hosts = hosts_by_role["storage"]
-    host, node_count = collections.Counter(storage_hosts).most_common(1)[0]
-    has_other_hosts = set(itertools.chain(*hosts_by_role.values())) != {host}
-    if has_other_hosts and node_count > 1 and node_count >= compute_majority(len(storage_hosts)):
+    if (host := find_majority_host(storage_hosts)) and set(itertools.chain(*hosts_by_role.values())) != {host}:
+        node_count = storage_hosts.count(host)
         raise InvalidInputError(
             f"--storage puts {node_count} of {len(storage_hosts)} storage nodes on {host}, so losing that machine "
             "could lose acknowledged events: name other hosts, or one host once"

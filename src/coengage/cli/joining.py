@@ -49,12 +49,15 @@ from coengage.etcd.cluster_record import (
     ForeignClusterError,
     check_storage_list,
     decode_cluster_record,
+    get_storage_list,
 )
 from coengage.etcd.membership import group_by_setting, read_members
 from coengage.log.format.segment import MERGED_DIRECTORY
 from coengage.log.metadata.catalog import SEGMENTS_PREFIX
+from coengage.log.metadata.storage_set import follow_storage_set, get_saved_set_path, load_storage_set
 from coengage.migrations.directory_paths import migrate_copied_directory
 from coengage.publication.store import MANIFESTS_PREFIX, get_build_suffix
+from coengage.transport.credentials import check_certificate_host
 from coengage.transport.peer_transport import PeerTransport
 
 RunNode: TypeAlias = Callable[[Config], Coroutine[Any, Any, None]]
@@ -77,13 +80,16 @@ class _ForeignDiskError(Exception):
 async def run_member(config: Config, role: Role, run_node: RunNode) -> None:
     """Run the node at once. Its etcd requests and its peers' file changes wait until its directories are claimed."""
     check_node_links(config, is_storage=role == "storage")
-    if role == "storage":
-        await _run_storage_member(config, run_node)
+    load_storage_set(config)
     process_membership.is_joining = True
-    async with asyncio.TaskGroup() as tasks:
+    async with create_task_group() as tasks:
+        follower = tasks.create_task(follow_storage_set(config, saves_set=True))
+        if role == "storage":
+            await _run_storage_member(config, run_node)
         claim = tasks.create_task(_claim_recomputable_data(config, role))
         await run_node(config)
         claim.cancel()
+        follower.cancel()
 
 
 async def _claim_recomputable_data(config: Config, role: Role) -> None:
@@ -104,14 +110,31 @@ async def _claim_recomputable_data(config: Config, role: Role) -> None:
         raise ForeignClusterError(f"node.data_directory={directory} belongs to a storage node")
     if is_foreign:
         quarantine_data(directory)
+        await _forget_storage_set(config)
     with contextlib.suppress(OSError):  # A full disk must not stop the node.
         exclude_earlier_releases(directory)
     await _hold_directories({directory: DirectoryOwner(record.identity)})
 
 
+async def _forget_storage_set(config: Config) -> None:
+    """Restart without the set that the node has saved, which may be another cluster's."""
+    if config.cluster.storage_nodes.has_changed:
+        get_saved_set_path(config).unlink(missing_ok=True)
+        process_membership.is_restart_requested.set()
+        await asyncio.Future()
+
+
+def _create_storage_owner(config: Config) -> DirectoryOwner:
+    """A node that was added later follows the configured ones."""
+    names, addresses = get_storage_list(config), config.cluster.storage_nodes.configured
+    if config.node.address in addresses:
+        return DirectoryOwner(UNKNOWN_IDENTITY, names, addresses.index(config.node.address))
+    return DirectoryOwner(UNKNOWN_IDENTITY, (*names, config.node.address), len(names))
+
+
 async def _run_storage_member(config: Config, run_node: RunNode) -> NoReturn:
-    if config.node.address not in config.cluster.storage_nodes:
-        raise InvalidInputError(f"cluster.storage_nodes does not list this node's address {config.node.address}")
+    if config.node.address not in config.cluster.storage_nodes.configured:
+        check_certificate_host(config)
     migrate_copied_directory(config)
     check_unshared_merged_directory(config)
     merged_directory = get_merged_directory(config)
@@ -123,18 +146,27 @@ async def _run_storage_member(config: Config, run_node: RunNode) -> NoReturn:
                 # Segments of the same cluster are valid on any node. In quarantine, they would outlast user deletions.
                 is_same_cluster = error.majority_identity == process_membership.identity
                 quarantine_data(config.node.data_directory, keep_segments=is_same_cluster)
+                if not is_same_cluster:
+                    await _forget_storage_set(config)
 
 
 async def _run_storage_node(config: Config, run_node: RunNode) -> None:
-    directory, own_index = config.node.data_directory, config.cluster.storage_nodes.index(config.node.address)
+    directory, expected_owner = config.node.data_directory, _create_storage_owner(config)
     owner = read_storage_owner(directory)
     process_membership.identity, process_membership.is_joining = owner.identity if owner else UNKNOWN_IDENTITY, True
     if owner and owner.storage_nodes:
-        check_storage_list(config, owner.storage_nodes, f"node.data_directory={directory}")
-        if owner.storage_index != own_index:
+        is_own = owner.storage_node == expected_owner.storage_node
+        if config.node.address in config.cluster.storage_nodes.configured:
+            check_storage_list(config, owner.storage_nodes, f"node.data_directory={directory}")
+        elif not is_own:
+            raise InvalidInputError(
+                f"cluster.storage_nodes does not list this node's address {config.node.address}, "
+                f"and node.data_directory={directory} belongs to {owner.storage_node}"
+            )
+        if not is_own:
             logger.error(
                 "the data directory belongs to another storage node: waiting for a majority of the others",
-                owner=owner.storage_nodes[owner.storage_index or 0],
+                owner=owner.storage_node,
             )
             await _watch_peers(config, lambda _: True)
         await _check_declared_location(config, owner)
@@ -143,7 +175,7 @@ async def _run_storage_node(config: Config, run_node: RunNode) -> None:
     async with create_task_group() as tasks:
         tasks.create_task(run_node(config))
         watcher = tasks.create_task(_watch_peers(config, process_membership.identity.conflicts_with))
-        owners = await _check_storage_data(config, owner, own_index)
+        owners = await _check_storage_data(config, owner, expected_owner)
         watcher.cancel()
         await _hold_directories(owners)
 
@@ -157,18 +189,19 @@ async def _check_declared_location(config: Config, owner: DirectoryOwner) -> Non
 
 
 async def _check_storage_data(
-    config: Config, owner: DirectoryOwner | None, own_index: int
+    config: Config, owner: DirectoryOwner | None, expected_owner: DirectoryOwner
 ) -> dict[Path, DirectoryOwner]:
     """Return the owner to write to each directory, or raise an error if one belongs to another cluster or node."""
     directory, merged_directory = config.node.data_directory, get_merged_directory(config)
     async with EtcdClient(config, config.cluster.storage_nodes) as etcd:
-        record = await _wait_for_record(etcd, config, proposed_origin=process_membership.identity.origin)
-        new_owner = DirectoryOwner(record.identity, record.storage_nodes, own_index)
+        is_listed = config.node.address in config.cluster.storage_nodes
+        record = await _wait_for_record(etcd, config, process_membership.identity.origin if is_listed else None)
+        new_owner = msgspec.structs.replace(expected_owner, identity=record.identity)
 
         async def is_own(current_owner: DirectoryOwner | None, root: Path, key_prefix: str) -> bool:
             if current_owner is None:
                 return await _matches_cluster(etcd, key_prefix, await asyncio.to_thread(list_stored_names, root))
-            is_own_node = current_owner.storage_index in (own_index, None)
+            is_own_node = current_owner.storage_node in (new_owner.storage_node, None)
             return is_own_node and not current_owner.identity.conflicts_with(record.identity)
 
         if not await is_own(owner, directory / "files", SEGMENTS_PREFIX):
@@ -212,6 +245,7 @@ async def _wait_for_record(etcd: EtcdClient, config: Config, proposed_origin: st
         with contextlib.suppress(UnavailableError):
             if item := await etcd.get(CLUSTER_RECORD_KEY):
                 record = decode_cluster_record(item.value)
+                await etcd.refresh_storage_set()
                 check_storage_list(config, record.storage_nodes, "the cluster")
                 if record.format_version == CLUSTER_FORMAT_VERSION:
                     return record

@@ -2,38 +2,27 @@
 
 from ipaddress import IPv4Address
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Literal
 
-from pydantic import AwareDatetime, Field, StringConstraints, field_validator
+from pydantic import AwareDatetime, Field
 
 from coengage.config.base import LocalDirectory, Section
+from coengage.config.storage_nodes import StorageNodes, compute_majority
 
 Role = Literal["storage", "server", "controller", "worker"]
 Scope = Literal["read", "write", "admin"]
-Address = Annotated[str, StringConstraints(pattern=r"^[A-Za-z0-9_.-]+:[0-9]{1,5}$")]
 
 PORTS_PER_NODE = 4
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]*$"
 
 
-def compute_majority(node_count: int) -> int:
-    return node_count // 2 + 1
-
-
 class ClusterConfig(Section):
-    storage_nodes: tuple[Address, ...] = ()
-    """The "host:port" of every storage node, in the same order on all nodes."""
+    storage_nodes: StorageNodes = StorageNodes()
+    """The "host:port" of every storage node, in the same order on all nodes. After a change, nodes learn the set."""
     bootstrap_until: AwareDatetime | None = None
     """Until this time, the storage nodes create a new cluster if all of them are empty. `coengage init` sets it."""
     etcd_socket_directory: LocalDirectory | None = None
     """Set by `coengage up`: etcd members connect through Unix sockets here, so that their data names no ports."""
-
-    @field_validator("storage_nodes")
-    @classmethod
-    def _check_distinct(cls, addresses: tuple[str, ...]) -> tuple[str, ...]:
-        if len(set(addresses)) < len(addresses):
-            raise ValueError("an address is listed twice")
-        return addresses
 
     @property
     def majority(self) -> int:

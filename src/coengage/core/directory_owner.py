@@ -31,6 +31,10 @@ class DirectoryOwner(msgspec.Struct, frozen=True):
     original_id: str = ""  # The cluster ID that the etcd of a declared copy still has. The node's join clears it.
     format_version: Literal[1, 2] = 2
 
+    @property
+    def storage_node(self) -> str | None:
+        return None if self.storage_index is None else self.storage_nodes[self.storage_index]
+
 
 class _OwnerFile(msgspec.Struct):
     owner: msgspec.Raw

@@ -9,7 +9,10 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from typing import Any
 
+import msgspec
+
 from coengage.config import Config
+from coengage.config.storage_nodes import StorageSet, compute_majority
 from coengage.core.errors import UnavailableError
 from coengage.core.identity import process_membership
 from coengage.core.tasks import cancel_tasks
@@ -17,6 +20,7 @@ from coengage.etcd.checksums import DamagedValueError
 from coengage.etcd.cluster_record import (
     CLUSTER_ID_KEY,
     CLUSTER_RECORD_KEY,
+    STORAGE_SET_KEY,
     ForeignClusterError,
     check_cluster_format,
     check_storage_list,
@@ -75,17 +79,17 @@ class EtcdClient(EtcdGateway):
         """
         super().__init__(config, addresses, port_offset)
         self._has_selected_members = bool(addresses)
-        self._is_member_probe = len(addresses) == 1
+        self._is_member_probe = len(addresses) == 1 and addresses is not config.cluster.storage_nodes
         self._reads_stalled_until = 0.0
         self._cluster_id = ""
         self._cluster_id_revision = 0  # `coengage recover` changes it.
         self._checksum_revision = math.inf  # The cluster record's revision. Older values may lack a checksum.
         self._highest_revision = 0  # Of the responses that were conditional on `_cluster_id_revision`.
         self._legacy_votes = LegacyValueVotes(config.cluster.majority)
-        self._member_clients: list[EtcdClient] = []
+        self._member_clients: dict[str, EtcdClient] = {}  # By address.
 
     async def close(self) -> None:
-        for member in self._member_clients:
+        for member in self._member_clients.values():
             await member.close()
         await super().close()
 
@@ -102,9 +106,9 @@ class EtcdClient(EtcdGateway):
             return await read(member)
 
         await self.read_cluster_id()
-        if not self._member_clients:
-            self._member_clients = [EtcdClient(self._config, [address]) for address in self._addresses]
-        tasks = [asyncio.create_task(read_member(member)) for member in self._member_clients]
+        for address in set(self._addresses) - self._member_clients.keys():
+            self._member_clients[address] = EtcdClient(self._config, [address])
+        tasks = [asyncio.create_task(read_member(self._member_clients[address])) for address in self._addresses]
         results, cause = [], ""
         try:
             for task in asyncio.as_completed(tasks):
@@ -112,7 +116,7 @@ class EtcdClient(EtcdGateway):
                     results.append(await task)
                 except (UnavailableError, ForeignClusterError) as error:
                     cause = str(error)
-                if len(results) == self._config.cluster.majority:
+                if len(results) == compute_majority(len(tasks)):
                     return results
         finally:
             await cancel_tasks(*tasks)
@@ -123,17 +127,31 @@ class EtcdClient(EtcdGateway):
         if self._checksum_revision == math.inf:
             await process_membership.wait_until_joined(timeout)
             self._cluster_id = self._cluster_id or process_membership.identity.cluster_id
-            result = await self._read([], [Range(CLUSTER_RECORD_KEY), Range(CLUSTER_ID_KEY)], [], timeout)
+            known_version = self._config.cluster.storage_nodes.current.version
+            reads = [Range(CLUSTER_RECORD_KEY), Range(CLUSTER_ID_KEY), Range(STORAGE_SET_KEY)]
+            result = await self._read([], reads, [], timeout)
             if not (items := result.ranges[0].items):
                 raise UnavailableError("no majority of the storage nodes has agreed on cluster.storage_nodes yet")
             check_cluster_format(record := decode_cluster_record(items[0].value))
-            check_storage_list(self._config, record.storage_nodes, "the cluster")
             _check_cluster_id(record.identity.cluster_id, self._cluster_id)
+            if self.adopt_storage_set(result.ranges[2]) < known_version:
+                self._preferred_index += 1
+                raise UnavailableError("an etcd member has a disk from before the last change of the storage set")
+            check_storage_list(self._config, record.storage_nodes, "the cluster")
             self._cluster_id, self._checksum_revision = record.identity.cluster_id, items[0].create_revision
             if len(record.storage_nodes) == 1:  # No other member can confirm what 0.4.0 stored between two upgrades.
                 self._checksum_revision = items[0].mod_revision
             self._cluster_id_revision = sum(item.mod_revision for item in result.ranges[1].items)
         return self._cluster_id
+
+    def adopt_storage_set(self, result: RangeResult) -> tuple[int, int]:
+        """Update `cluster.storage_nodes` from a read of STORAGE_SET_KEY, and return the version that was read."""
+        storage_set = msgspec.json.decode(result.items[0].value, type=StorageSet) if result.items else StorageSet(())
+        self._config.cluster.storage_nodes.adopt_set(storage_set)
+        return storage_set.version
+
+    async def refresh_storage_set(self) -> None:
+        self.adopt_storage_set(await self.range(STORAGE_SET_KEY))
 
     async def range(self, key: str, *, timeout: float = DEFAULT_TIMEOUT, **options: Any) -> RangeResult:
         """Read `Range(key, **options)`."""
@@ -284,7 +302,7 @@ class EtcdClient(EtcdGateway):
         deadline = time.monotonic() + timeout
         result = await self._send_request("kv/txn", request, kind, timeout, decode_response)
         if id_revision and result.revision > self._highest_revision:
-            if len(self._config.cluster.storage_nodes) == 1:
+            if len(self._config.cluster.storage_nodes) <= 2:  # One of two may just have been removed.
                 await self._wait_until_synced(result.raft_term, kind, deadline - time.monotonic())
             self._highest_revision = max(self._highest_revision, result.revision)
         return result

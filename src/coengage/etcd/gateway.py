@@ -6,6 +6,7 @@ import functools
 import itertools
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, Literal, Self, TypeVar
@@ -15,7 +16,7 @@ import msgspec
 import structlog
 
 from coengage.config import Config
-from coengage.config.cluster import compute_majority
+from coengage.config.storage_nodes import compute_majority
 from coengage.core.errors import InvalidInputError, UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.checksums import DamagedValueError
@@ -68,6 +69,7 @@ class _Call(Generic[Result]):
     body: bytes | Callable[[], Message]
     kind: RequestKind
     decode_response: Callable[[Message], Result]
+    addresses: tuple[str, ...]  # Of the members, as of the call's start.
     first_index: int
     pending_counts: list[int]  # By member.
     unresolved_count: int = 0  # Attempts that a member may have applied.
@@ -85,8 +87,8 @@ class EtcdGateway:
     def __init__(self, config: Config, addresses: Sequence[str], port_offset: int) -> None:
         self._config = config
         self._addresses = addresses or config.cluster.storage_nodes
-        self._urls = [get_etcd_url(config, address, port_offset) for address in self._addresses]
-        if not self._urls:
+        self._port_offset = port_offset
+        if not self._addresses:
             raise InvalidInputError("cluster.storage_nodes is empty: `coengage init` writes a node's configuration")
         self._session = aiohttp.ClientSession(
             connector=EtcdConnector(config),
@@ -94,12 +96,10 @@ class EtcdGateway:
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
         )
-        self._preferred_index = 0 if addresses else random.randrange(len(self._urls))
-        # A storage node's own member is the only one that can't fail without it.
-        self._own_index = self._addresses.index(config.node.address) if config.node.address in self._addresses else None
+        self._preferred_index = 0 if addresses else random.randrange(len(self._addresses))
         self._own_retry_time = 0.0
-        self._damage_reports: dict[int, asyncio.Task[None]] = {}  # By member index.
-        self._abandoned_reads: list[set[asyncio.Task[tuple[bool, Message]]]] = [set() for _ in self._urls]
+        self._damage_reports: dict[str, asyncio.Task[None]] = {}  # By address, like the abandoned reads.
+        self._abandoned_reads: dict[str, set[asyncio.Task[tuple[bool, Message]]]] = defaultdict(set)
 
     async def __aenter__(self) -> Self:
         return self
@@ -108,7 +108,7 @@ class EtcdGateway:
         await self.close()
 
     async def close(self) -> None:
-        await cancel_tasks(*self._damage_reports.values(), *itertools.chain(*self._abandoned_reads))
+        await cancel_tasks(*self._damage_reports.values(), *itertools.chain(*self._abandoned_reads.values()))
         await self._session.close()
 
     async def call(
@@ -125,9 +125,13 @@ class EtcdGateway:
         A ForeignClusterError from `decode` ends the call once a majority of the members has caused one.
         """
         body = request if callable(request) else msgspec.json.encode(request)
-        if kind == "read" and self._own_index is not None and time.monotonic() >= self._own_retry_time:
-            self._preferred_index, self._own_retry_time = self._own_index, time.monotonic() + _OWN_RETRY_INTERVAL
-        call = _Call(path, body, kind, decode, self._preferred_index, [0] * len(self._urls))
+        addresses, own_address = tuple(self._addresses), self._config.node.address
+        # A storage node's own member is the only one that can't fail without it.
+        if kind == "read" and own_address in addresses and time.monotonic() >= self._own_retry_time:
+            self._preferred_index = addresses.index(own_address)
+            self._own_retry_time = time.monotonic() + _OWN_RETRY_INTERVAL
+        self._preferred_index %= len(addresses)
+        call = _Call(path, body, kind, decode, addresses, self._preferred_index, [0] * len(addresses))
         attempts = (functools.partial(self._run_attempt, call, number) for number in itertools.count())
         try:
             async with asyncio.timeout(timeout):
@@ -137,8 +141,8 @@ class EtcdGateway:
             raise call.create_error() from None
 
     async def _run_attempt(self, call: _Call[Result], attempt_number: int, _: Progress) -> Result:
-        index = (call.first_index + attempt_number) % len(self._urls)
-        if attempt_number >= len(self._urls):
+        index = (call.first_index + attempt_number) % len(call.addresses)
+        if attempt_number >= len(call.addresses):
             await asyncio.sleep(0.05)
         if call.pending_counts[index] == _MAX_PENDING_ATTEMPTS_PER_MEMBER:
             raise PeerError
@@ -160,24 +164,26 @@ class EtcdGateway:
             call.last_failure = str(error)
             call.unresolved_count -= 1
             call.foreign_indexes.add(index)
-            if len(call.foreign_indexes) >= compute_majority(len(self._urls)):
+            if len(call.foreign_indexes) >= compute_majority(len(call.addresses)):
                 raise
         except DamagedValueError as error:
             call.last_failure = str(error)
-            if index not in self._damage_reports or self._damage_reports[index].done():
-                self._damage_reports[index] = asyncio.create_task(self._report_damage(index, str(error)))
+            if (address := call.addresses[index]) not in self._damage_reports or self._damage_reports[address].done():
+                self._damage_reports[address] = asyncio.create_task(self._report_damage(address, str(error)))
         call.pending_counts[index] -= 1
         self._avoid_member(index)
         raise call.create_error() if call.kind == "write" and call.unresolved_count else PeerError()
 
     async def _post_body(self, index: int, call: _Call[Result]) -> tuple[bool, Message]:
         body = msgspec.json.encode(call.body()) if callable(call.body) else call.body
-        async with self._session.post(f"{self._urls[index]}/v3/{call.path}", data=body) as response:
+        url = get_etcd_url(self._config, call.addresses[index], self._port_offset)
+        async with self._session.post(f"{url}/v3/{call.path}", data=body) as response:
             return response.ok, msgspec.json.decode(await response.read())
 
     async def _post_read(self, index: int, call: _Call[Result]) -> tuple[bool, Message]:
         """A cancelled read finishes in the background. Closing its connection would cost a slow member a handshake."""
-        task, abandoned_reads = asyncio.create_task(self._post_body(index, call)), self._abandoned_reads[index]
+        task = asyncio.create_task(self._post_body(index, call))
+        abandoned_reads = self._abandoned_reads[call.addresses[index]]
         try:
             return await asyncio.shield(task)
         except asyncio.CancelledError:
@@ -190,13 +196,13 @@ class EtcdGateway:
 
     def _avoid_member(self, index: int) -> None:
         if self._preferred_index == index:
-            self._preferred_index = (index + 1) % len(self._urls)
+            self._preferred_index = (index + 1) % len(self._addresses)
 
-    async def _report_damage(self, index: int, cause: str) -> None:
-        logger.error("an etcd member is damaged", address=self._addresses[index], cause=cause)
+    async def _report_damage(self, address: str, cause: str) -> None:
+        logger.error("an etcd member is damaged", address=address, cause=cause)
         with contextlib.suppress(aiohttp.ClientError, OSError):
             async with create_peer_session(self._config, _REPORT_INTERVAL) as session:
-                (await session.post(f"http://{self._addresses[index]}{DAMAGE_REPORT_PATH}")).release()
+                (await session.post(f"http://{address}{DAMAGE_REPORT_PATH}")).release()
         await asyncio.sleep(_REPORT_INTERVAL)
 
 

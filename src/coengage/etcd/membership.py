@@ -63,7 +63,7 @@ class NodeInfo(msgspec.Struct, frozen=True):
 class Members(NamedTuple):
     live: list[NodeInfo]
     down: list[NodeInfo]  # Their leases have ended, and they have neither left nor been removed.
-    departed: Sequence[NodeInfo] = ()  # Servers and workers that have left, and whose disks may still hold user data.
+    departed: Sequence[NodeInfo] = ()  # They have left or are still joining the storage set. Erasure can't reach them.
     # The nodes of `live` without a renewal since etcd's last election, which has restarted their leases.
     unconfirmed: Sequence[NodeInfo] = ()
 
@@ -80,20 +80,24 @@ def group_by_setting(nodes: Iterable[NodeInfo], names: Iterable[str] = ()) -> di
     return groups
 
 
-def _decode_node(item: KeyValue) -> NodeInfo:
+def decode_node(item: KeyValue) -> NodeInfo:
     return msgspec.json.decode(item.value, type=NodeInfo)
+
+
+def encode_departure(node: NodeInfo) -> Put:
+    return Put(DEPARTED_NODES_PREFIX + node.name, msgspec.json.encode(node))
 
 
 async def list_nodes(etcd: EtcdClient, role: Role | None = None) -> list[NodeInfo]:
     """Return the live nodes, ordered by name."""
     result = await etcd.range(NODES_PREFIX, prefix=True)
-    return [node for node in map(_decode_node, result.items) if role in (None, node.role)]
+    return [node for node in map(decode_node, result.items) if role in (None, node.role)]
 
 
 async def read_members(etcd: EtcdClient) -> Members:
     prefixes = NODES_PREFIX, KNOWN_NODES_PREFIX, DEPARTED_NODES_PREFIX
     result = await etcd.txn([], [Range(prefix, prefix=True) for prefix in prefixes])
-    live_nodes, known_nodes, departed_nodes = (list(map(_decode_node, read.items)) for read in result.ranges)
+    live_nodes, known_nodes, departed_nodes = (list(map(decode_node, read.items)) for read in result.ranges)
     live_names = {node.name for node in live_nodes}
     down_nodes = [node for node in known_nodes if node.name not in live_names]
     unconfirmed_nodes = [node for node in live_nodes if node.raft_term < result.raft_term]
@@ -111,12 +115,13 @@ async def probe_unconfirmed_nodes(members: Members, transport: PeerTransport) ->
 
 async def remove_node(etcd: EtcdClient, name: str) -> bool:
     """Stop listing a node that is down or has left. Return False if no node has `name`."""
-    if (item := await etcd.get(KNOWN_NODES_PREFIX + name) or await etcd.get(DEPARTED_NODES_PREFIX + name)) is None:
+    if (item := await etcd.get(DEPARTED_NODES_PREFIX + name) or await etcd.get(KNOWN_NODES_PREFIX + name)) is None:
         return False
-    if _decode_node(item).role == "storage":
-        raise InvalidInputError(f"{name} is a storage node, and the number of storage nodes is fixed: replace it")
+    if decode_node(item).role == "storage" and item.key.startswith(KNOWN_NODES_PREFIX):
+        raise InvalidInputError(f"{name} is a storage node: use `coengage storage remove` or `replace`")
     is_down = Compare(NODES_PREFIX + name, "version", "==", 0)
-    if not (await etcd.txn([is_down], [Delete(item.key)], idempotent=True)).succeeded:
+    deletions = [Delete(KNOWN_NODES_PREFIX + name), Delete(DEPARTED_NODES_PREFIX + name)]
+    if not (await etcd.txn([is_down], deletions, idempotent=True)).succeeded:
         raise InvalidInputError(f"{name} is running: stop it with SIGTERM, and it leaves the cluster")
     return True
 
@@ -126,10 +131,10 @@ async def leave_cluster(config: Config) -> None:
     with contextlib.suppress(UnavailableError, TimeoutError):
         async with asyncio.timeout(_LEAVE_TIMEOUT), EtcdClient(config) as etcd:
             item = await etcd.get(KNOWN_NODES_PREFIX + config.node.name)
-            if item and _decode_node(item).address == config.node.address:
+            if item and decode_node(item).address == config.node.address:
                 is_unchanged = Compare(item.key, "mod_revision", "==", item.mod_revision)
                 operations: list[Operation] = [Delete(item.key), Delete(NODES_PREFIX + config.node.name)]
-                if _decode_node(item).role in ("server", "worker"):
+                if decode_node(item).role in ("server", "worker"):
                     operations.append(Put(DEPARTED_NODES_PREFIX + config.node.name, item.value))
                 await etcd.txn([is_unchanged], operations, idempotent=True)
 
@@ -205,20 +210,21 @@ class Registration:
         key, value = NODES_PREFIX + node.name, msgspec.json.encode(node)
         while self._stored_node != node:
             item = await self._etcd.get(key)
-            if item and not self._can_replace(holder := _decode_node(item)):
+            if item and not self._can_replace(holder := decode_node(item)):
                 self._check_conflict(holder)
                 return
             # The condition also keeps a delayed duplicate from attaching the key to an older lease.
             is_unchanged = Compare(key, "mod_revision", "==", item.mod_revision if item else 0)
-            puts = [Put(key, value, self._lease), Put(KNOWN_NODES_PREFIX + node.name, value)]
-            operations: list[Operation] = [*puts, Delete(DEPARTED_NODES_PREFIX + node.name)]
+            operations: list[Operation] = [Put(key, value, self._lease), Put(KNOWN_NODES_PREFIX + node.name, value)]
+            if node.role != "storage":  # A storage node may register once more after its removal.
+                operations.append(Delete(DEPARTED_NODES_PREFIX + node.name))
             if (await self._etcd.txn([is_unchanged], operations, idempotent=True)).succeeded:
                 self._stored_node = node
                 self.is_registered.set()
 
     async def _count_crashes(self) -> None:
         if item := await self._etcd.get(KNOWN_NODES_PREFIX + self._node.name):
-            previous = _decode_node(item)
+            previous = decode_node(item)
             if 0 < self._node.started_at - previous.started_at < _MAX_CRASH_INTERVAL:
                 self._node = msgspec.structs.replace(self._node, crash_count=previous.crash_count + 1)
 

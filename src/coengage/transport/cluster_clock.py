@@ -15,7 +15,7 @@ import structlog
 from aiohttp import web
 
 from coengage.config import Config
-from coengage.config.cluster import compute_majority
+from coengage.config.storage_nodes import compute_majority
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks
@@ -96,7 +96,7 @@ class ClockService:
 class ClusterClock:
     def __init__(self, config: Config, files: FileClient) -> None:
         self._addresses, self._files = config.cluster.storage_nodes, files
-        self._majority = compute_majority(len(self._addresses))
+        self._majority = 0  # Of the nodes that the last synchronization asked.
         self._synchronization: asyncio.Task[None] | None = None
         self._reads: list[asyncio.Task[_Sample | None]] = []
         self._last_samples: dict[str, _Sample] = {}  # By address.
@@ -186,7 +186,7 @@ class ClusterClock:
     async def _read_majority(self) -> list[_Sample]:
         # The slower reads continue in the background, because a cancellation would close their connections.
         self._reads = [asyncio.create_task(self._read_sample(address)) for address in self._addresses]
-        pending, timeout = set(self._reads), None
+        pending, timeout, self._majority = set(self._reads), None, compute_majority(len(self._reads))
         samples: list[_Sample] = []
         while pending:
             done, pending = await asyncio.wait(pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)

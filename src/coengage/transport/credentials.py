@@ -1,7 +1,9 @@
 """Creates the certificates of a cluster's internal ports and public ports."""
 
 import datetime
+import fnmatch
 import ipaddress
+import secrets
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -12,12 +14,16 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat, load_pem_private_key
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
+from coengage.config import Config
+from coengage.core.errors import InvalidInputError
 from coengage.core.files import write_atomically
-from coengage.transport.security import TlsFiles
+from coengage.transport.security import TlsFiles, get_tls_files
 
 # Neither expiry nor a wrong clock may stop a cluster.
 _VALID_FROM = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
 _VALID_UNTIL = datetime.datetime(2100, 1, 1, tzinfo=datetime.UTC)
+_NODE_NAME = "O=coengage node"
+_NODE_USAGES = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
 
 
 class CertifiedKey(NamedTuple):
@@ -33,17 +39,44 @@ class CertifiedKey(NamedTuple):
     def write_files(self, certificate_path: Path, key_path: Path | None) -> None:
         write_atomically(certificate_path, [self.certificate.public_bytes(Encoding.PEM)])
         if key_path:
-            write_atomically(key_path, [self.key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())])
+            self.write_key(key_path)
+
+    def write_key(self, path: Path) -> None:
+        write_atomically(path, [self.key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())])
 
 
-def write_credentials(directory: Path, storage_hosts: Iterable[str]) -> None:
-    """Write new internal credentials, the node key last. The authority's key is discarded, so it certifies no other."""
+def write_credentials(directory: Path, storage_hosts: Iterable[str], authority_key_path: Path | None = None) -> None:
+    """Write new internal credentials, the node key last. No node gets the authority's key."""
     files, authority = TlsFiles.from_directory(directory), create_authority("CN=coengage authority")
-    authority.write_files(files.authority, None)
+    authority.write_files(files.authority, authority_key_path)
     # etcd checks a peer's name and source address against its certificate.
-    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-    node = _issue_certificate(authority, "O=coengage node", {*storage_hosts, "127.0.0.1"}, usages)
+    node = _issue_certificate(authority, _NODE_NAME, {*storage_hosts, "127.0.0.1"}, _NODE_USAGES)
     node.write_files(files.certificate, files.key)
+
+
+def certify_storage_hosts(directory: Path, storage_hosts: Iterable[str], authority_key_path: Path) -> bool:
+    """Add the hosts to the node certificate, whose key stays. Return whether that needed a further authority."""
+    files = TlsFiles.from_directory(directory)
+    if (certified_hosts := set(read_certificate_hosts(files.certificate))).issuperset(hosts := set(storage_hosts)):
+        return False
+    if lacks_key := not authority_key_path.exists():  # Releases before 0.6.0 discarded it.
+        previous_authorities = files.authority.read_bytes()
+        new_authority = create_authority(f"CN=coengage authority {secrets.token_hex(4)}")
+        write_atomically(files.authority, [new_authority.certificate.public_bytes(Encoding.PEM), previous_authorities])
+        new_authority.write_key(authority_key_path)
+    authority = CertifiedKey.read_files(files.authority, authority_key_path)
+    key = CertifiedKey.read_files(files.certificate, files.key).key
+    _issue_certificate(authority, _NODE_NAME, certified_hosts | hosts, _NODE_USAGES, key).write_files(
+        files.certificate, None
+    )
+    return lacks_key
+
+
+def check_certificate_host(config: Config) -> None:
+    """Raise InvalidInputError if the other storage nodes' etcd members would refuse this one's certificate."""
+    files, host = get_tls_files(config), config.node.host
+    if files and not any(fnmatch.fnmatch(host, pattern) for pattern in read_certificate_hosts(files.certificate)):
+        raise InvalidInputError(f"{files.certificate} does not name node.host={host}: `coengage init --storage` does")
 
 
 def create_authority(name: str) -> CertifiedKey:
@@ -70,9 +103,13 @@ def read_certificate_hosts(path: Path) -> list[str]:
 
 
 def _issue_certificate(
-    authority: CertifiedKey, name: str, hosts: Iterable[str], usages: list[x509.ObjectIdentifier]
+    authority: CertifiedKey,
+    name: str,
+    hosts: Iterable[str],
+    usages: list[x509.ObjectIdentifier],
+    key: ec.EllipticCurvePrivateKey | None = None,
 ) -> CertifiedKey:
-    key = ec.generate_private_key(ec.SECP256R1())
+    key = key or ec.generate_private_key(ec.SECP256R1())
     builder = (
         _start_certificate(x509.Name.from_rfc4514_string(name), authority.certificate.subject, key)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)

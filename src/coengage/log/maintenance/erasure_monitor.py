@@ -96,6 +96,7 @@ class ErasureMonitor:
             return erased_offset
         if self._has_graphs_before and await self._has_graphs_before(self._clean_offset):
             return erased_offset
+        await self._etcd.refresh_storage_set()  # `_has_graphs_before` waits only for the nodes outside it.
         # An abandoned merge may have read a replaced file. Its output is a running write, or else in a later listing.
         addresses = self._config.cluster.storage_nodes
         running_names = await read_running_writes(self._config, addresses)

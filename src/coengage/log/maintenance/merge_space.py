@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import structlog
 
 from coengage.config import Config
-from coengage.config.cluster import compute_majority
+from coengage.config.storage_nodes import compute_majority
 from coengage.core.errors import UnavailableError
 from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import Compare, Delete, EtcdClient

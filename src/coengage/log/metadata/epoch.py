@@ -4,6 +4,8 @@ A file name contains its epoch's ID and the mod_revision of the epoch's key. The
 only while the key has that revision, and the commit changes it. So a transaction applies at most once,
 and an uncommitted file can be deleted as soon as the key has changed or is gone.
 A relay's commit also changes its senders' keys, so a request that was sent to several relays applies once.
+A commit also requires that the storage set has not changed since the epoch's start, which reads that set. So the file
+has a majority of the current set, if it was uploaded after the start.
 """
 
 import secrets
@@ -15,6 +17,7 @@ import msgspec
 
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range, RangeResult
+from coengage.etcd.cluster_record import STORAGE_SET_KEY
 from coengage.log.format.segment import WRITTEN_DIRECTORY, Segment
 from coengage.log.metadata.catalog import EPOCHS_PREFIX, RECENT_PREFIX, SEGMENTS_PREFIX
 
@@ -76,7 +79,7 @@ class Epoch:
         name = segment.name.encode()
         puts = [Put(self.key, name), Put(SEGMENTS_PREFIX + segment.name, msgspec.msgpack.encode(segment))]
         result = await etcd.txn(
-            [self.unchanged_condition, *conditions],
+            [self.unchanged_condition, Compare(STORAGE_SET_KEY, "mod_revision", "<", self.revision), *conditions],
             [*puts, *operations, *([read.operation] if read else ())],
             [Range(self.key)],
             idempotent=True,
@@ -100,15 +103,15 @@ def get_name_revision(name: str) -> str:
 async def start_epoch(etcd: EtcdClient, previous: Epoch | None = None) -> Epoch:
     """Start an epoch and end `previous`, so that none of its delayed commits can follow a commit of the new one."""
     epoch = Epoch(secrets.token_hex(8), revision=0)
-    operations = [Put(epoch.key, b""), *(previous.end_operations if previous else ())]
+    reads = [Range(STORAGE_SET_KEY), Range(epoch.key)]
+    operations = [Put(epoch.key, b""), *(previous.end_operations if previous else ()), *reads]
     timeout = _RESTART_TIMEOUT if previous else _COMMIT_TIMEOUT
     try:
-        result = await etcd.txn(
-            [epoch.unchanged_condition], operations, [Range(epoch.key)], idempotent=True, timeout=timeout
-        )
+        result = await etcd.txn([epoch.unchanged_condition], operations, reads, idempotent=True, timeout=timeout)
     except UnavailableError as error:
         raise UnavailableError(f"no majority of the storage nodes accepts writes: {error}") from error
-    epoch.revision = result.revision if result.succeeded else result.ranges[0].items[0].mod_revision
+    etcd.adopt_storage_set(result.ranges[0])
+    epoch.revision = result.ranges[1].items[0].mod_revision
     return epoch
 
 

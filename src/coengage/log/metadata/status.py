@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+from coengage.config.storage_nodes import StorageSet
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
 from coengage.log.format.records import RecordType
@@ -77,6 +78,7 @@ class StorageHealth:
     free_bytes: int | None = None  # For merged segments.
     unrestorable_names: tuple[str, ...] = ()  # Some of the segments that this node lacks, and could not copy.
     copy_ids: dict[str, str] = field(default_factory=dict)  # A declared copy's cluster ID, by its original's.
+    storage_set: StorageSet | None = None
 
 
 def summarize_catalog(catalog: Catalog) -> LogStatus:

@@ -67,8 +67,15 @@ class SegmentReader:
     ) -> None:
         self._max_group_bytes = max_group_bytes
         self._files, self._slots, self._prefetched, self._archive = files, slots, prefetched, archive
-        first_index = slots.start // len(slots) % len(storage_nodes)  # Spreads the readers of adjacent ranges evenly.
-        self._addresses = (*storage_nodes[first_index:], *storage_nodes[:first_index])
+        self._storage_nodes = storage_nodes
+
+    @property
+    def _addresses(self) -> tuple[str, ...]:
+        nodes = self._storage_nodes
+        first_index = (
+            self._slots.start // len(self._slots) % len(nodes)
+        )  # Spreads the readers of adjacent ranges evenly.
+        return (*nodes[first_index:], *nodes[:first_index])
 
     def _estimate_size(self, segment: Segment) -> int:
         return segment.decoded_size * max(len(self._slots), segment.block_width) // SLOT_COUNT

@@ -14,7 +14,7 @@ import structlog
 from coengage.config import Config
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
-from coengage.core.tasks import cancel_tasks, wait_for_event
+from coengage.core.tasks import cancel_tasks, start_task, wait_for_event
 from coengage.log.format.segment import Segment
 from coengage.log.metadata.epoch import Epoch
 from coengage.log.tail.poller import Poll
@@ -106,11 +106,12 @@ class _Connection:
             return None
         return response
 
+    async def close(self) -> None:
+        await cancel_tasks(self.task)
+        await _close_socket(self.socket)
+
     async def _replace_socket(self, socket: aiohttp.ClientWebSocketResponse | None) -> None:
-        if socket is not None:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(0):  # The peer's close frame is not awaited.
-                    await socket.close()
+        await _close_socket(socket)
         while self.socket is None:
             try:
                 self.socket = await self._session.ws_connect(self._url, max_msg_size=0)
@@ -127,10 +128,26 @@ class RelayChannel(Generic[Response]):
         message_type: Any = GenericAlias(tuple, (response_type, float))  # With the relay's byte rate.
         self._decoder = msgspec.msgpack.Decoder(message_type | str)  # A string is the cause of a refusal.
         self._session = create_peer_session(config, _CONNECT_TIMEOUT)
-        self._connections = [_Connection(self._session, address, path) for address in config.cluster.storage_nodes]
-        spread_order = random.Random(config.node.name).sample(self._connections, len(self._connections))
-        self._spread_order = spread_order[rotation:] + spread_order[:rotation]
+        self._config, self._path, self._rotation = config, path, rotation
+        self._addresses: tuple[str, ...] = ()
+        self._connections: list[_Connection] = []
         self._spread_until = 0.0
+        self._follow_storage_set()
+
+    def _follow_storage_set(self) -> None:
+        """Call this only between requests."""
+        if (addresses := tuple(self._config.cluster.storage_nodes)) == self._addresses:
+            return
+        previous = {connection.address: connection for connection in self._connections}
+        self._connections = [
+            previous.pop(node) if node in previous else _Connection(self._session, node, self._path)
+            for node in addresses
+        ]
+        for connection in previous.values():
+            start_task(connection.close())
+        spread_order = random.Random(self._config.node.name).sample(self._connections, len(addresses))
+        self._spread_order = spread_order[self._rotation :] + spread_order[: self._rotation]
+        self._addresses = addresses
 
     async def send_request(self, request: msgspec.Struct, deadline: float) -> tuple[Response, float]:
         """Try the relays in turn. Return the response and the `read_clock` start time of its attempt."""
@@ -176,6 +193,7 @@ class RelayChannel(Generic[Response]):
         return [relay.address for relay in self._connections if relay.socket is None or relay.avoided_until > now]
 
     def _order_connections(self, message: bytes) -> list[_Connection]:
+        self._follow_storage_set()
         return list(self._spread_order if self._is_spread(message) else self._connections)
 
     def _is_spread(self, message: bytes) -> bool:
@@ -199,6 +217,13 @@ class RelayChannel(Generic[Response]):
     async def close(self) -> None:
         await cancel_tasks(*(connection.task for connection in self._connections))
         await self._session.close()
+
+
+async def _close_socket(socket: aiohttp.ClientWebSocketResponse | None) -> None:
+    if socket is not None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(0):  # The peer's close frame is not awaited.
+                await socket.close()
 
 
 async def _choose_connection(connections: list[_Connection], deadline: float, *, may_wait: bool) -> _Connection | None:

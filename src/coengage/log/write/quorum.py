@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Sequence
 
-from coengage.config.cluster import compute_majority
+from coengage.config.storage_nodes import compute_majority
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
 from coengage.core.rows import Buffer

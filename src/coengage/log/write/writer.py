@@ -9,6 +9,7 @@ from typing import NoReturn, Self
 import pyarrow as pa
 
 from coengage.config import Config
+from coengage.config.storage_nodes import MAX_SET_SIZE
 from coengage.core.clock import read_clock
 from coengage.core.errors import UnavailableError
 from coengage.core.slots import SLOT_COUNT
@@ -44,6 +45,7 @@ _MAX_EPOCH_AGE = 60.0  # Garbage collection may have ended an older epoch, which
 _MAX_INLINE_BYTES = 1 << 20  # Larger groups are encoded in a thread.
 _MANY_BATCHES, _ARRIVAL_GAP = 100, 0.015  # After such a group, an unpaced commit waits for a gap between arrivals.
 _LOCK_POLL_INTERVAL = 0.05
+_SET_CHECK_INTERVAL = 10.0
 _MIN_COMMIT_SECONDS = 1.5  # A deferred batch with less time is refused, because its group would share its deadline.
 
 
@@ -201,7 +203,7 @@ class _LiveQueue(CommitQueue):
         self._last_batch_count = 0
 
     async def run(self) -> NoReturn:
-        rotations = range(1, len(self._config.cluster.storage_nodes))
+        rotations = range(1, max(MAX_SET_SIZE, len(self._config.cluster.storage_nodes)))
         tasks = [asyncio.create_task(self._save_backlogs(rotation)) for rotation in rotations]
         try:
             await super().run()
@@ -209,6 +211,8 @@ class _LiveQueue(CommitQueue):
             await cancel_tasks(*tasks)
 
     async def _save_backlogs(self, rotation: int) -> NoReturn:
+        while rotation >= len(self._config.cluster.storage_nodes):
+            await asyncio.sleep(_SET_CHECK_INTERVAL)
         while self._group.byte_count < BACKLOG_BYTES:  # Most servers never need the connections.
             await self._group.has_backlog.wait()
         relay = RelayChannel(self._config, APPEND_PATH, AppendResponse, rotation)

@@ -3,6 +3,8 @@
 A restarted node can't tell whether its disk is old. A committed write is lost only if running members that lack it
 form a majority. So a member starts either after the others have committed without it, or, if they have no quorum,
 in the order of the logs of all nodes that may have voted. See journal/decisions/storage/storage-recovery.md.
+
+While etcd's quorum has one of two sizes, these rules apply to the smaller set, and the further node votes in addition.
 """
 
 import enum
@@ -11,9 +13,9 @@ from typing import NamedTuple, TypeAlias
 
 import msgspec
 
-from coengage.config.cluster import compute_majority
+from coengage.config.storage_nodes import compute_majority
 from coengage.roles.storage.etcd_wal import LogPosition
-from coengage.roles.storage.voters import VoterRecord
+from coengage.roles.storage.voters import SetChange, VoterRecord
 
 BOOTSTRAP_TERM = 1  # The first leader has term 2.
 
@@ -50,7 +52,7 @@ States: TypeAlias = Mapping[int, MemberState]  # Of the nodes that answered, by 
 
 
 class Observation(NamedTuple):
-    node_count: int
+    node_count: int  # Of `cluster.storage_nodes`, which applies until the set first changes.
     own_index: int
     states: States  # The own state has the newest of their records.
     has_quorum: bool = False  # The other members have committed an entry since the own state last changed.
@@ -58,8 +60,28 @@ class Observation(NamedTuple):
     readmission: VoterRecord | None = None  # Committed by this node since its member stopped.
 
     @property
+    def uncertain_index(self) -> int | None:
+        return self.record.find_uncertain_index(self.node_count)
+
+    @property
+    def node_indexes(self) -> frozenset[int]:
+        return self.record.get_indexes(self.node_count) - {self.uncertain_index}
+
+    @property
     def majority(self) -> int:
-        return compute_majority(self.node_count)
+        return compute_majority(len(self.node_indexes))
+
+    @property
+    def removal_majority(self) -> int:
+        """The number of other members that must run for the removal of one. Of two, that one votes too."""
+        set_size = len(self.record.get_indexes(self.node_count))
+        return min(compute_majority(set_size), set_size - 1)
+
+    @property
+    def running_indexes(self) -> frozenset[int]:
+        """Of the other nodes."""
+        indexes = (index for index, state in self.states.items() if state.is_running)
+        return self.node_indexes.intersection(indexes) - {self.own_index}
 
     @property
     def record(self) -> VoterRecord:
@@ -67,12 +89,12 @@ class Observation(NamedTuple):
 
     @property
     def voters(self) -> States:
-        nonvoters = self.record.nonvoters
-        return {index: state for index, state in self.states.items() if index not in nonvoters}
+        voter_indexes = self.node_indexes - self.record.nonvoters
+        return {index: state for index, state in self.states.items() if index in voter_indexes}
 
     @property
     def absent_indexes(self) -> frozenset[int]:
-        return frozenset(range(self.node_count)).difference(self.states)
+        return self.node_indexes.difference(self.states)
 
 
 class Action(enum.Enum):
@@ -84,6 +106,8 @@ class Action(enum.Enum):
     REPEAT_RECOVERY = enum.auto()
     COPY_SEGMENTS = enum.auto()
     READMIT_SELF = enum.auto()
+    SWITCH_SET = enum.auto()  # The joining node has copied the log.
+    ADD_SELF = enum.auto()  # Announced like START. The node adds its member, and starts it unless it existed.
     # The node first reports `is_running`, and starts only if a later observation gives START again. Of two nodes that
     # decide at once, one then sees the other. A node without a usable log starts an empty member.
     START = enum.auto()
@@ -99,7 +123,11 @@ class Decision(NamedTuple):
 def decide_action(observation: Observation) -> Decision:
     states, record = observation.states, observation.record
     own_state = states[observation.own_index]
-    if observation.own_index in record.nonvoters and own_state.position.entry_index:
+    is_uncertain = observation.own_index == observation.uncertain_index
+    is_outside = observation.own_index in record.outside and not is_uncertain
+    if (observation.own_index in record.nonvoters or is_outside) and own_state.position.entry_index:
+        return Decision(Action.DISCARD_LOG)
+    if record.is_obsolete(own_state.position):
         return Decision(Action.DISCARD_LOG)
     if own_state.needs_space:
         return _wait_for_space({observation.own_index})
@@ -114,6 +142,10 @@ def decide_action(observation: Observation) -> Decision:
         )
     if behind := {index for index, state in states.items() if state.record.recovery_count < record.recovery_count}:
         return Decision(Action.WAIT, "{nodes} must restart after `coengage recover`", frozenset(behind))
+    if is_outside:
+        return _prepare_joining(observation)
+    if is_uncertain:
+        return _assist_quorum(observation)
     readmission = observation.readmission
     if readmission and not _is_synced(readmission, states, observation.majority, observation.own_index):
         return Decision(
@@ -132,7 +164,7 @@ def find_awaited_nodes(observation: Observation) -> frozenset[int]:
         return awaited_indexes
     empty_indexes = {index for index, state in voters.items() if not (state.has_log or state.is_joining)}
     has_any_log = any(state.has_log for state in voters.values())
-    if len(empty_indexes) > observation.node_count - observation.majority or not has_any_log:
+    if len(empty_indexes) >= observation.majority or not has_any_log:
         awaited_indexes |= empty_indexes
     # A member exits when it is removed, although its log is intact.
     for index in filter(record.is_removing, voters):
@@ -145,7 +177,7 @@ def find_awaited_nodes(observation: Observation) -> frozenset[int]:
 def can_recover(observation: Observation) -> bool:
     has_log = any(state.has_log for state in observation.voters.values())
     has_log |= any(state.discarded_log for state in observation.states.values())
-    return has_log and len(observation.states) >= observation.majority
+    return has_log and len(observation.node_indexes - observation.absent_indexes) >= observation.majority
 
 
 def plan_recovery(observation: Observation) -> VoterRecord | None:
@@ -154,12 +186,40 @@ def plan_recovery(observation: Observation) -> VoterRecord | None:
     for index, state in observation.states.items():
         if state.record.version != record.version or (index in record.nonvoters and state.position.entry_index):
             return None
-    return VoterRecord(
-        record.recovery_count + 1,
-        abandoned=observation.absent_indexes,
-        removal=record.removal,
-        cluster_id=record.cluster_id,
+    abandoned = observation.absent_indexes
+    is_blocked = len(observation.node_indexes) > 1 and not find_awaited_nodes(observation)
+    if (uncertain_index := observation.uncertain_index) is not None and is_blocked:
+        abandoned |= {uncertain_index} - record.outside
+    newest_position = max((state.usable_position for state in observation.voters.values()), default=LogPosition())
+    return msgspec.structs.replace(
+        record,
+        recovery_count=record.recovery_count + 1,
+        change_count=0,
+        excluded=frozenset(),
+        abandoned=abandoned,
+        exclusion_position=LogPosition(),
+        set_position=min(record.set_position, newest_position),
     )
+
+
+def find_obstacle(observation: Observation, is_adding: bool, leaving_index: int | None) -> str | None:
+    """Return why etcd's members must not change now."""
+    record, indexes = observation.record, observation.record.get_indexes(observation.node_count)
+    if record.removal or record.abandoned or record.is_uncommitted_recovery:
+        return "an exclusion or a recovery of a storage node is in progress"
+    remaining_indexes = indexes - {leaving_index}
+    voter_count = sum(observation.voters[index].is_running for index in remaining_indexes & observation.voters.keys())
+    largest_size = max(len(indexes), len(remaining_indexes) + is_adding)
+    if voter_count < (required_count := min(compute_majority(largest_size), max(len(remaining_indexes), 1))):
+        return f"{required_count} of the remaining storage nodes must be up, but only {voter_count} are"
+    return None
+
+
+def is_settled(observation: Observation) -> bool:
+    """Return whether a majority of the new set has saved it, so that no minority of old disks can hide it."""
+    record = observation.record
+    knowing_count = sum(state.record.set_version == record.set_version for state in observation.voters.values())
+    return knowing_count >= observation.majority
 
 
 def can_remove_member(record: VoterRecord, position: LogPosition, states: States, majority: int) -> bool:
@@ -184,8 +244,35 @@ def can_stop_during_removal(observation: Observation) -> bool:
 
 def _is_synced(record: VoterRecord, states: States, majority: int, changed_index: int) -> bool:
     """Return whether a majority without `changed_index` has saved `record`, so that no old minority can hide it."""
-    peer_indexes = states.keys() - record.nonvoters - {changed_index}
+    peer_indexes = states.keys() - record.nonvoters - record.outside - {changed_index}
     return sum(states[index].record.version >= record.version for index in peer_indexes) >= majority
+
+
+def _prepare_joining(observation: Observation) -> Decision:
+    change: SetChange | None = observation.record.change
+    if change is None or change.joining_index != observation.own_index:
+        return Decision(Action.WAIT, "this node is not in the storage set")
+    if not observation.has_quorum:
+        return Decision(Action.WAIT, "the storage set has no quorum")
+    if change.stage == "switching":
+        return Decision(Action.EXCLUDE_SELF)  # That first finishes the switch.
+    if not observation.has_segments:
+        return Decision(Action.COPY_SEGMENTS)
+    obstacle = find_obstacle(observation, True, change.leaving_index)
+    return Decision(Action.WAIT, obstacle) if obstacle else Decision(Action.SWITCH_SET)
+
+
+def _assist_quorum(observation: Observation) -> Decision:
+    """The uncertain node counts only toward the larger quorum, which still needs a majority of the other nodes."""
+    own_index, record = observation.own_index, observation.record
+    if observation.has_quorum:
+        if own_index not in record.outside or observation.states[own_index].position.entry_index:
+            return Decision(Action.EXCLUDE_SELF)
+        return Decision(Action.ADD_SELF if observation.has_segments else Action.COPY_SEGMENTS)
+    has_member = observation.states[own_index].has_log or record.switching_change  # Or it would take its replacement.
+    if has_member and own_index not in record.nonvoters and len(observation.running_indexes) >= observation.majority:
+        return Decision(Action.START)
+    return Decision(Action.WAIT, "the other storage nodes form the quorum first")
 
 
 def _join_quorum(observation: Observation) -> Decision:
@@ -227,11 +314,19 @@ def _form_quorum(observation: Observation) -> Decision:
         and not state.needs_space
         and _knows_exclusions(observation, state)
     ]
-    running_indexes = {index for index, state in observation.states.items() if state.is_running} - {own_index}
+    running_indexes = observation.running_indexes
+    if any(record.is_obsolete(observation.states[index].position) for index in running_indexes):
+        startable = []
+    if (uncertain_index := observation.uncertain_index) is not None:
+        # The larger quorum may need every equal log. If an operator gave that node up, it may need all logs.
+        running_indexes = frozenset() if uncertain_index in record.abandoned else running_indexes - best_indexes
     voter_count = len(running_indexes - best_indexes) + max(len(running_indexes & best_indexes), 1)
     is_next = bool(startable) and max(startable)[-1] == own_index and voter_count < observation.majority
     if best_position.entry_index and (own_index in best_indexes or is_next):
         return Decision(Action.START)
+    if uncertain_index is not None and len(observation.running_indexes) >= observation.majority:
+        reason = "waiting for {nodes}, without which a quorum could omit the newest acknowledged writes"
+        return Decision(Action.WAIT, reason, frozenset([uncertain_index]), uncertain_index not in record.outside)
     return Decision(Action.WAIT, "the storage nodes with the newest logs form the quorum first")
 
 

@@ -9,6 +9,8 @@ import msgspec
 from msgspec.structs import replace
 
 from coengage.config import Config
+from coengage.config.storage_nodes import StorageSet
+from coengage.core.errors import InvalidInputError
 from coengage.core.files import create_directory, lacks_inodes, sync_directory, write_atomically
 from coengage.core.identity import are_related, process_membership
 from coengage.etcd.checksums import DamagedValueError, add_checksum, verify_checksum
@@ -17,6 +19,7 @@ from coengage.roles.storage.etcd_process import get_etcd_directory
 from coengage.roles.storage.etcd_wal import read_log_position
 from coengage.roles.storage.voters import VoterRecord
 
+OUTDATED_SET_DAMAGE = "etcd has run with an earlier storage set"
 MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
 
 
@@ -39,9 +42,10 @@ class EtcdDisk:
     def __init__(self, config: Config) -> None:
         self.directory = get_etcd_directory(config)
         self.database_path = self.directory / "member/snap/db"
-        self._addresses = config.cluster.storage_nodes
+        self._storage_nodes, self._own_address = config.cluster.storage_nodes, config.node.address
         self._state_path, self._discarded_directory = self.directory / "voters", self.directory / "discarded"
         self._state = _read_state(self._state_path)
+        self._storage_nodes.adopt_set(self.get_storage_set(self.record))
 
     @property
     def record(self) -> VoterRecord:
@@ -51,13 +55,53 @@ class EtcdDisk:
     def adopt_record(self, record: VoterRecord) -> None:
         """Sync `record` to the disk if it is newer than the own."""
         if record.version > self.record.version and not _is_foreign(record):
-            self._update_state(record=record)
+            create_directory(self.directory)
+            # A sole member takes part in each switch. If it has missed one, its disk is old, and it has elected itself.
+            is_sole = self.set_indexes == {self.find_index(self._own_address)} and not self.record.switching_change
+            is_outdated = is_sole and record.get_indexes(len(self.addresses)) != self.set_indexes
+            self._update_state(record=record, damage=OUTDATED_SET_DAMAGE if is_outdated else self.damage)
+            self._storage_nodes.adopt_set(self.get_storage_set(record))
+
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        """Of all past and present nodes, by index."""
+        return self.record.addresses or self._storage_nodes.configured
+
+    @property
+    def set_indexes(self) -> frozenset[int]:
+        return self.record.get_indexes(len(self.addresses))
+
+    def get_storage_set(self, record: VoterRecord) -> StorageSet:
+        return StorageSet(tuple(record.addresses[index] for index in sorted(record.get_indexes(0))), record.set_version)
+
+    def find_index(self, address: str) -> int | None:
+        """An address that is added again has a new index."""
+        return {node: index for index, node in enumerate(self.addresses)}.get(address)
+
+    def find_node(self, name: str) -> int:
+        """Return the newest index of the node with this name or address."""
+        for index, address in reversed(list(enumerate(self.addresses))):
+            if name in (address, self.get_node_name(index)):
+                return index
+        names = ", ".join(map(self.get_node_name, sorted(self.set_indexes)))
+        raise InvalidInputError(f"{name!r} is none of the storage nodes {names}")
 
     def is_voter(self, address: str) -> bool:
-        return self._addresses.index(address) not in self.record.nonvoters
+        return self.find_index(address) in self.set_indexes - self.record.nonvoters
+
+    def keeps_log(self, address: str) -> bool:
+        """Return whether the node is in the set, or is joining it."""
+        index, change = self.find_index(address), self.record.change
+        return index is not None and (
+            index in self.set_indexes or (change is not None and index == change.joining_index)
+        )
+
+    def list_leaving_addresses(self) -> list[str]:
+        change = self.record.change
+        return [self.addresses[change.leaving_index]] if change and change.leaving_index is not None else []
 
     def get_node_name(self, index: int) -> str:
-        return self._state.node_names.get(index, self._addresses[index])
+        return self._state.node_names.get(index) or self.addresses[index]
 
     @property
     def node_names(self) -> dict[int, str]:
@@ -169,6 +213,13 @@ class EtcdDisk:
 
     def remove_discarded_members(self) -> None:
         shutil.rmtree(self._discarded_directory, ignore_errors=True)
+
+    def erase_members(self) -> None:
+        """Leave only the record, as on a new node."""
+        self.discard_member(is_intact=False)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self._discarded_directory)
+        self._save_state(_SavedState(self.record, self.node_names))
 
     def _update_state(self, **changes: object) -> None:
         if (state := replace(self._state, **changes)) != self._state:

@@ -17,6 +17,7 @@ import aiohttp
 import msgspec
 
 from coengage.config import Config
+from coengage.config.storage_nodes import compute_majority
 from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import CHECKSUM_FAILURE
 from coengage.etcd.client import EtcdClient
@@ -54,7 +55,7 @@ class Comparison(NamedTuple):
 
 
 async def compare_databases(
-    config: Config, members: list[EtcdClient], peers: StoragePeers, *, needs_confirmation: bool = False
+    config: Config, members: dict[int, EtcdClient], peers: StoragePeers, *, needs_confirmation: bool = False
 ) -> Comparison:
     """Return the verdict on the own member's database. `members` has a client of each storage node's member."""
     comparison = await _compare_once(config, members, peers)
@@ -64,7 +65,7 @@ async def compare_databases(
     return await _compare_once(config, members, peers)
 
 
-async def verify_database(config: Config, members: list[EtcdClient], peers: StoragePeers) -> Comparison:
+async def verify_database(config: Config, members: dict[int, EtcdClient], peers: StoragePeers) -> Comparison:
     """Like `compare_databases`, but also find the damage of a sole member, or one that its copy shares."""
     comparison = await compare_databases(config, members, peers, needs_confirmation=True)
     if comparison.verdict is not Verdict.INTACT or comparison.is_confirmed:
@@ -72,8 +73,8 @@ async def verify_database(config: Config, members: list[EtcdClient], peers: Stor
     try:
         damage = await _find_damaged_value(members[peers.own_index])
         if damage and len(members) == 1:
-            await delete_damaged_status_values(members[0], _TIMEOUT)
-            damage = await _find_damaged_value(members[0])
+            await delete_damaged_status_values(members[peers.own_index], _TIMEOUT)
+            damage = await _find_damaged_value(members[peers.own_index])
     except UnavailableError:
         return Comparison(Verdict.UNKNOWN)
     return Comparison(Verdict.DISPUTED, damage) if damage else comparison
@@ -90,14 +91,14 @@ async def has_diverging_damage(member: EtcdClient, database_path: Path) -> bool:
     return bool(await _find_damaged_lease_id(member))
 
 
-async def _compare_once(config: Config, members: list[EtcdClient], peers: StoragePeers) -> Comparison:
+async def _compare_once(config: Config, members: dict[int, EtcdClient], peers: StoragePeers) -> Comparison:
     own_index = peers.own_index
     try:
         status = await members[own_index].call("maintenance/status", {}, timeout=_TIMEOUT)
     except UnavailableError:
         return Comparison(Verdict.UNKNOWN)
     timeout = _TIMEOUT + int(status["dbSize"]) / _BYTES_PER_SECOND
-    addresses = config.cluster.storage_nodes
+    addresses = peers.addresses
     if (own_hash := await _read_hash(config, addresses[own_index], _CURRENT_REVISION, timeout)) is None:
         return Comparison(Verdict.UNKNOWN)
     # An idle cluster's current revision is compacted. For that number, etcd 3.4 has no hash, and 3.5 a cached one.
@@ -110,8 +111,8 @@ async def _compare_once(config: Config, members: list[EtcdClient], peers: Storag
         if peer_hash and peer_hash.revisions == own_hash.revisions:
             hashes[index] = peer_hash.value
 
-    await asyncio.gather(*map(read_peer_hash, set(range(len(addresses))) - {own_index}))
-    majority, damages, copied_indexes = config.cluster.majority, {}, set()
+    await asyncio.gather(*map(read_peer_hash, members.keys() - {own_index}))
+    majority, damages, copied_indexes = compute_majority(len(members)), {}, set()
     if len(set(hashes.values())) > 1:
         for index in hashes:
             with contextlib.suppress(UnavailableError):
@@ -121,8 +122,10 @@ async def _compare_once(config: Config, members: list[EtcdClient], peers: Storag
         with contextlib.suppress(UnavailableError, OSError):
             reports = await peers.collect_reports()
             copied_indexes -= {index for index, report in reports.items() if not report.is_unconfirmed_copy}
-    if list(hashes.values()).count(own_hash.value) < len(addresses):  # Otherwise no member has a better database.
-        hashes, revision_damages = apply_revision_reports(hashes, peers.last_reports, own_index)
+    if list(hashes.values()).count(own_hash.value) < len(members):  # Otherwise no member has a better database.
+        hashes, revision_damages = apply_revision_reports(
+            hashes, {index: report for index, report in peers.last_reports.items() if index in members}, own_index
+        )
         damages |= dict.fromkeys(revision_damages, REVISION_DAMAGE)
     verdict = judge_hashes(hashes, set(damages), own_index, majority, copied_indexes)
     if verdict is Verdict.DISPUTED and not damages:

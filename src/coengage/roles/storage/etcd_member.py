@@ -14,8 +14,9 @@ import structlog
 
 from coengage.config import Config
 from coengage.core.clock import read_clock
-from coengage.core.errors import CoengageError, CorruptFileError, InvalidInputError, UnavailableError
+from coengage.core.errors import CoengageError, CorruptFileError, UnavailableError
 from coengage.core.files import create_directory
+from coengage.core.identity import process_membership
 from coengage.core.tasks import run_isolated, wait_for_event
 from coengage.etcd.client import EtcdClient
 from coengage.migrations import storage_directory as migration
@@ -36,6 +37,7 @@ from coengage.transport.files.client import FileClient
 _POLL_INTERVAL, _SLOW_POLL_INTERVAL, _SLOW_POLL_DELAY = 0.1, 0.5, 15.0
 _LOG_DELAY = 2.0
 _START_RETRY_DELAY = 1.0
+_SOLE_START_DELAY = 1.5  # If the disk is older than an addition, the added nodes' requests show that meanwhile.
 _OUTAGE_TIMEOUT = 1.0  # A running member names the peers that have been silent for this long.
 
 logger = structlog.get_logger(__name__)
@@ -46,14 +48,27 @@ class EtcdMember:
         self, config: Config, disk: EtcdDisk, peers: StoragePeers, admin: EtcdAdmin, repairer: SegmentRepairer
     ) -> None:
         self._config, self._disk, self._peers, self._admin, self._repairer = config, disk, peers, admin, repairer
-        self._own_index = peers.own_index
+        self._was_outside = False  # At the last observation.
         self._readmission: VoterRecord | None = None
         self.supervisor = EtcdSupervisor(config, disk, peers, admin)
         self.wait_reason: str | None = None  # Why the member is stopped, if it waits for other nodes.
         # Equals `wait_reason` if the nodes that it names keep the cluster from a quorum.
         self._outage_reason: str | None = None
 
+    @property
+    def _own_index(self) -> int:
+        return self._peers.own_index
+
     async def run(self) -> NoReturn:
+        if (
+            (change := self._disk.record.change)
+            and change.stage == "copying"
+            and change.joining_index == self._own_index
+        ):
+            await self._repairer.copy_backlog()
+        is_sole = len(self._disk.set_indexes) == 1 and self._disk.database_path.exists()
+        if is_sole and not self._config.cluster.etcd_socket_directory:
+            await asyncio.sleep(_SOLE_START_DELAY)
         self._disk.confirm_moved_database()
         if migration.was_learner(self._disk.directory):
             self._discard_member(is_intact=False)
@@ -102,11 +117,11 @@ class EtcdMember:
         return False
 
     def is_voter(self) -> bool:
-        return self._own_index not in self._disk.record.nonvoters
+        return self._disk.is_voter(self._config.node.address)
 
     def describe_outage(self) -> str | None:
         """Return the nodes without which the cluster has no quorum, and why."""
-        absent_indexes = self._peers.get_absent_indexes(_OUTAGE_TIMEOUT)
+        absent_indexes = self._peers.get_absent_indexes(_OUTAGE_TIMEOUT) & self._disk.set_indexes
         answering_count = len(self._config.cluster.storage_nodes) - len(absent_indexes)
         if self._peers.is_running and answering_count < self._config.cluster.majority:
             return self._describe_wait(Decision(Action.WAIT, "waiting for {nodes}", absent_indexes))
@@ -117,13 +132,10 @@ class EtcdMember:
     async def give_up_nodes(self, names: Sequence[str]) -> None:
         """Let the answering nodes continue without those with `names`, which may also be addresses."""
         observation = self._peers.create_observation(await self._peers.collect_reports(needs_position=True))
-        addresses = self._config.cluster.storage_nodes
-        node_names = [self._disk.get_node_name(index) for index in range(len(addresses))]
-        indexes = {name: index for aliases in (addresses, node_names) for index, name in enumerate(aliases)}
-        if unknown_names := set(names) - indexes.keys():
-            raise InvalidInputError(f"{min(unknown_names)!r} is none of the storage nodes {', '.join(node_names)}")
+        indexes = [self._disk.find_node(name) for name in names]
+        node_names = [self._disk.get_node_name(index) for index in range(len(self._disk.addresses))]
         observation = observation._replace(has_quorum=await self._admin.commit_barrier())
-        check_recovery(observation, [indexes[name] for name in names], node_names)
+        check_recovery(observation, indexes, node_names)
         async with FileClient(self._config) as files:  # `prepare_recovery` needs the time, and can't report an error.
             await read_recovery_time(self._config, files)
         if (record := plan_recovery(observation)) is None:
@@ -154,7 +166,7 @@ class EtcdMember:
             reports = await self._peers.collect_reports(needs_position=True)
             observation = await self._observe_cluster(reports)
             decision = decide_action(observation)
-            is_starting = decision.action is Action.START
+            is_starting = decision.action in (Action.START, Action.ADD_SELF)
         finally:
             self._peers.is_running = is_starting
         if observation.record.is_uncommitted_recovery and not reports[self._own_index].state.position.entry_index:
@@ -166,6 +178,11 @@ class EtcdMember:
                 return self._prepare_new_cluster(reports)
             case Action.START if was_running:
                 return await self._prepare_start(observation)
+            case Action.ADD_SELF if was_running:
+                return await self._add_own_member(observation)
+            case Action.SWITCH_SET:
+                await select_member_etcd(self._config)  # Any download or error precedes the switch.
+                await self._admin.start_switch(self._choose_running_peer(observation), observation.record)
             case Action.EXCLUDE_SELF:
                 await self._admin.advance_exclusions(self._choose_running_peer(observation), [self._own_index])
             case Action.DISCARD_LOG:
@@ -186,8 +203,13 @@ class EtcdMember:
 
     async def _observe_cluster(self, reports: dict[int, PeerReport]) -> Observation:
         _check_forks(reports)
-        running_count = sum(report.state.is_running for index, report in reports.items() if index != self._own_index)
-        has_quorum = running_count >= self._config.cluster.majority and await self._admin.commit_barrier()
+        observation = self._peers.create_observation(reports)
+        has_quorum = len(observation.running_indexes) >= observation.majority and await self._admin.commit_barrier()
+        if self._own_index not in reports:
+            raise UnavailableError("the storage set has changed")
+        if self._was_outside and self._own_index in self._disk.record.excluded:  # Until now, it got no uploads.
+            self._repairer.request_catch_up()
+        self._was_outside = self._own_index in self._disk.record.outside
         # During a dispute, no member serves the catalog. A member with its own log starts anyway, and decides it.
         can_end_dispute = reports[self._own_index].state.has_log and any(
             report.is_disputed for report in reports.values()
@@ -199,7 +221,7 @@ class EtcdMember:
         )
 
     def _describe_wait(self, decision: Decision) -> str:
-        indexes, addresses = sorted(decision.node_indexes), self._config.cluster.storage_nodes
+        indexes, addresses = sorted(decision.node_indexes), self._disk.addresses
         names = [self._disk.get_node_name(index) for index in indexes]
         labels = [
             name if name in addresses else f"{name} ({addresses[index]})"
@@ -227,18 +249,25 @@ class EtcdMember:
         self.wait_reason = "the storage nodes agree on the ID of the new cluster"
         return None
 
+    async def _add_own_member(self, observation: Observation) -> StartMode | None:
+        self._disk.set_joining(True)
+        if not await self._admin.advance_exclusions(self._choose_running_peer(observation), []):
+            return None
+        addresses = [self._disk.addresses[index] for index in observation.node_indexes | {self._own_index}]
+        # With one other member, the restart after a verification would end the quorum again.
+        serves_clients = len(addresses) == 2 and not process_membership.original_id
+        return StartMode(member_addresses=addresses, serves_clients=serves_clients)
+
     async def _prepare_start(self, observation: Observation) -> StartMode | None:
-        addresses = list(self._config.cluster.storage_nodes)
+        record, indexes = observation.record, set(self._disk.set_indexes)
         if not observation.states[self._own_index].has_log:
             self._discard_member(is_intact=False)
             # An empty member must list exactly the current members. Without a quorum, only an attempt shows whether
-            # the member that is being replaced is among them.
-            if (
-                (removal := observation.record.removal)
-                and removal.node_index != self._own_index
-                and random.random() < 0.5
-            ):
-                del addresses[removal.node_index]
+            # the member that is being replaced or added is among them.
+            if record.removal and random.random() < 0.5:
+                indexes.discard(record.removal.node_index)
+            if (change := record.switching_change) and change.leaving_index not in indexes and random.random() < 0.5:
+                indexes |= {change.joining_index} if change.joining_index is not None else set()
         elif observation.has_quorum:
             peer = self._choose_running_peer(observation)
             await self._admin.read_record(peer)
@@ -247,6 +276,7 @@ class EtcdMember:
                 logger.warning("etcd's log belongs to another member, or to one that was replaced")
                 self._peers.crash_time = read_clock()
                 return None
+        addresses = [self._disk.addresses[index] for index in sorted(indexes | {self._own_index})]
         return StartMode(member_addresses=addresses, serves_clients=False)
 
     def _discard_member(self, *, is_intact: bool) -> None:
@@ -254,9 +284,11 @@ class EtcdMember:
         migration.remove_obsolete_files(self._disk.directory)
 
     def _choose_running_peer(self, observation: Observation) -> EtcdClient:
-        indexes = {index for index, state in observation.states.items() if state.is_running} - {self._own_index}
+        clients = self._admin.get_member_clients()
+        if not (indexes := observation.running_indexes & clients.keys()):
+            raise UnavailableError("the storage set has changed")
         intact_indexes = indexes - find_diverged_nodes(self._peers.last_reports)
-        return self._admin.member_clients[random.choice(list(intact_indexes or indexes))]
+        return clients[random.choice(list(intact_indexes or indexes))]
 
 
 def _check_forks(reports: dict[int, PeerReport]) -> None:

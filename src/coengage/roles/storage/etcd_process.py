@@ -71,7 +71,9 @@ def get_etcd_directory(config: Config) -> Path:
 
 
 def _get_member_name(config: Config, address: str) -> str:
-    return f"member-{config.cluster.storage_nodes.index(address)}"
+    if config.cluster.etcd_socket_directory:
+        return f"member-{config.cluster.storage_nodes.index(address)}"
+    return f"member-{address.replace(':', '-')}"
 
 
 def get_peer_url(config: Config, address: str) -> str:

@@ -17,7 +17,7 @@ from coengage.core.tasks import cancel_tasks, create_task_group, wait_for_event
 from coengage.etcd.cluster_creation import assign_copy_id
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.roles.storage.etcd_admin import EtcdAdmin
-from coengage.roles.storage.etcd_disk import EtcdDisk
+from coengage.roles.storage.etcd_disk import OUTDATED_SET_DAMAGE, EtcdDisk
 from coengage.roles.storage.etcd_hashes import (
     REVISION_DAMAGE,
     Verdict,
@@ -28,6 +28,7 @@ from coengage.roles.storage.etcd_hashes import (
 from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, raise_on_exit, run_etcd
 from coengage.roles.storage.etcd_quota import has_quota_alarm, reclaim_space
 from coengage.roles.storage.etcd_verification import LogVerifier
+from coengage.roles.storage.etcd_wal import LogPosition
 from coengage.roles.storage.peers import StoragePeers
 
 _PEER_POLL_INTERVAL = 1.0
@@ -45,7 +46,8 @@ logger = structlog.get_logger(__name__)
 class EtcdSupervisor:
     def __init__(self, config: Config, disk: EtcdDisk, peers: StoragePeers, admin: EtcdAdmin) -> None:
         self._config, self._disk, self._peers, self._admin = config, disk, peers, admin
-        self._own_member = admin.member_clients[peers.own_index]
+        self._own_member = admin.own_member
+        self._position = LogPosition()  # At the last check.
         self._database_size, self._next_scan_time = 0, 0.0
         self._database_damage = self._quota_fault = ""
         self._is_current = asyncio.Event()
@@ -73,6 +75,7 @@ class EtcdSupervisor:
 
     async def _run_process(self, executable: Path, mode: StartMode) -> None:
         self._is_current.clear()
+        self._position = LogPosition()
         async with run_etcd(self._config, executable, mode) as process, create_task_group() as tasks:
             monitors = raise_on_exit(process), self._monitor_member(), self._monitor_peers()
             monitor_tasks = list(map(tasks.create_task, monitors))
@@ -114,7 +117,7 @@ class EtcdSupervisor:
             self._disk.read_database_inode(),
             compare_databases if self.is_serving.is_set() else verify_database,
         )
-        verdict, damage, is_confirmed = await compare(self._config, self._admin.member_clients, self._peers)
+        verdict, damage, is_confirmed = await compare(self._config, self._admin.get_member_clients(), self._peers)
         if verdict is not Verdict.UNKNOWN:
             self._database_damage, self._peers.is_disputed = damage, verdict is Verdict.DISPUTED
         if verdict is Verdict.INTACT:
@@ -145,25 +148,32 @@ class EtcdSupervisor:
         logger.error("etcd keeps running, because the quorum needs it", cause=str(error))
 
     async def _monitor_peers(self) -> NoReturn:
-        """Exclude the nodes that a majority has not reached for EXCLUSION_TIMEOUT."""
+        """Exclude the nodes that a majority has not reached for EXCLUSION_TIMEOUT, and advance a switch of the set."""
         while True:
             with contextlib.suppress(UnavailableError, OSError):
                 reports = (await self._peers.collect_reports()).values()
                 record = self._disk.record
+                self._check_storage_set()
                 if self._peers.own_index in record.nonvoters:
                     raise MemberStoppedError("the other storage nodes have excluded this one")
                 counts = collections.Counter(
                     index for report in reports if report.state.is_running for index in report.absent_indexes
                 )
                 absent_indexes = {index for index, count in counts.items() if count >= self._config.cluster.majority}
-                is_unfinished = record.removal or record.abandoned or record.is_uncommitted_recovery
+                is_unfinished = (
+                    record.removal or record.abandoned or record.is_uncommitted_recovery or record.switching_change
+                )
                 has_diverged = self._disk.has_damaged_revision() and not (
                     record.abandoned or record.is_uncommitted_recovery
                 )
-                if (is_unfinished or absent_indexes - record.excluded) and not has_diverged:
+                if (is_unfinished or absent_indexes - record.excluded - record.outside) and not has_diverged:
                     await self._admin.advance_exclusions(self._own_member, absent_indexes)
                     await self._peers.collect_reports()  # Spreads the new record.
             await asyncio.sleep(get_aligned_delay(_PEER_POLL_INTERVAL))
+
+    def _check_storage_set(self) -> None:
+        if self._disk.damage == OUTDATED_SET_DAMAGE:
+            raise CorruptFileError(OUTDATED_SET_DAMAGE)
 
     async def _monitor_member(self) -> NoReturn:
         verifier, failed_count = LogVerifier(self._disk.directory), 0
@@ -173,6 +183,8 @@ class EtcdSupervisor:
             except (UnavailableError, OSError) as error:
                 with contextlib.suppress(OSError):
                     failed_count = failed_count + 1 if await self._admin.commit_barrier() else 0
+                if not failed_count and self._disk.record.is_obsolete(self._position):
+                    raise MemberStoppedError("etcd's log predates the last change of the storage set") from error
                 if failed_count >= _MAX_FAILED_CHECKS:
                     raise CorruptFileError("etcd does not catch up, although the others have a quorum") from error
                 await asyncio.sleep(_RETRY_INTERVAL)
@@ -187,7 +199,10 @@ class EtcdSupervisor:
         except UnavailableError:
             self.is_responsive = False
             raise
-        self.is_responsive = True
+        self.is_responsive, self._position = (
+            True,
+            LogPosition(int(status.get("raftTerm", 0)), int(status.get("raftIndex", 0))),
+        )
         self._database_size = int(status["dbSize"])
         with contextlib.suppress(OSError):
             self._disk.set_joining(False)
@@ -197,16 +212,24 @@ class EtcdSupervisor:
         if read_clock() >= verifier.due_time:
             try:
                 await asyncio.to_thread(verifier.verify_files, int(status.get("raftAppliedIndex", 0)))
-                self._disk.set_damage("")
             except CorruptFileError as error:
+                self._check_storage_set()
                 self._disk.set_damage(str(error))
                 await self._stop_if_dispensable(error)
+            else:
+                self._check_storage_set()
+                self._disk.set_damage("")
         if has_quota_alarm(status) or self._quota_fault:  # An interrupted `reclaim_space` is repeated.
             self._quota_fault = _QUOTA_FAULT
             logger.error(_QUOTA_FAULT, database_size=self._database_size)
             await asyncio.sleep(_CHECK_INTERVAL)  # Every member sees the alarm before the first ends it.
             await reclaim_space(self._config, self._own_member, self._disk)
+        known_record = self._disk.record
         record, _ = await self._admin.read_record(self._own_member)
         self._quota_fault = ""
-        if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version:
+        if record.set_version < known_record.set_version and record.recovery_count == known_record.recovery_count:
+            self._disk.set_damage(OUTDATED_SET_DAMAGE)
+        self._check_storage_set()
+        can_stop = len(self._disk.set_indexes) > 2  # One of two members must vote for its own removal.
+        if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version and can_stop:
             raise MemberStoppedError("the other storage nodes are excluding this one")

@@ -15,6 +15,7 @@ from coengage.etcd.client import DAMAGE_REPORT_PATH
 from coengage.log.maintenance.merge import load_merge_kernels
 from coengage.log.metadata.status import StorageHealth
 from coengage.log.relay.channel import APPEND_PATH
+from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_member import EtcdMember
 from coengage.roles.storage.segment_repair import SegmentRepairer
 
@@ -22,7 +23,8 @@ _CATCH_UP_WAIT = 1.0  # A node that lacks nothing catches up within this time of
 
 
 class HealthRoutes:
-    def __init__(self, config: Config, member: EtcdMember, repairer: SegmentRepairer) -> None:
+    def __init__(self, config: Config, disk: EtcdDisk, member: EtcdMember, repairer: SegmentRepairer) -> None:
+        self._config, self._disk = config, disk
         self._name, self._member, self._repairer = config.node.name, member, repairer
         # A restart waits for the default executor, and a first compilation takes minutes.
         self._kernel_load = asyncio.get_running_loop().run_in_executor(ThreadPoolExecutor(1), load_merge_kernels)
@@ -32,6 +34,8 @@ class HealthRoutes:
         async def check_readiness(request: web.Request, handler: Handler) -> web.StreamResponse:
             if request.path == APPEND_PATH:  # A commit would wait for the kernels, so servers use the other relays.
                 await asyncio.wait([self._kernel_load])
+            if request.method == "PUT" and not self._disk.keeps_log(self._config.node.address):
+                raise UnavailableError(f"{self._name} is not in the storage set")
             response = await handler(request)
             if request.method == "PUT":
                 await self.check_copy_counts()
@@ -62,7 +66,9 @@ class HealthRoutes:
         member, repairer = self._member, self._repairer
         log, missing_count = repairer.get_measurement()
         pending_step: str | None
-        if member.supervisor.damage:
+        if not self._disk.keeps_log(self._config.node.address):
+            pending_step = "is not in the storage set"
+        elif member.supervisor.damage:
             pending_step = member.supervisor.damage
         elif member.supervisor.is_serving.is_set() and repairer.has_caught_up.is_set():
             last_step = None if self._kernel_load.done() else "loading kernels"
@@ -81,6 +87,7 @@ class HealthRoutes:
             repairer.free_bytes,
             unrestorable_names=repairer.get_unrestorable_names(),
             copy_ids={original_id: process_membership.identity.cluster_id} if original_id else {},
+            storage_set=self._config.cluster.storage_nodes.current,
         )
         return web.Response(body=msgspec.msgpack.encode(health))
 

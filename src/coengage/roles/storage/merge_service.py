@@ -41,6 +41,7 @@ class MergeService:
                 await check_upload(archive, self._etcd, int(get_name_revision(segment.name)))
                 await archive.write_file(segment.name, await asyncio.to_thread(b"".join, blocks), segment.checksum)
             else:
+                await self._etcd.refresh_storage_set()  # The controller has started the epoch.
                 await self.uploader.upload_file(segment.get_file(self._storage_nodes), blocks)
         return segment
 

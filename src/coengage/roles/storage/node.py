@@ -19,9 +19,11 @@ from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_member import EtcdMember
 from coengage.roles.storage.health_routes import HealthRoutes
 from coengage.roles.storage.local_files import StorageFileClient
+from coengage.roles.storage.outside_node import OutsideNode
 from coengage.roles.storage.peers import StoragePeers
 from coengage.roles.storage.routes import add_log_routes
 from coengage.roles.storage.segment_repair import SegmentRepairer
+from coengage.roles.storage.set_changes import SetChanger
 from coengage.transport.cluster_clock import ClockService, ClusterClock
 from coengage.transport.files.disk_health import DiskMonitor
 from coengage.transport.files.service import FileService
@@ -43,13 +45,15 @@ async def run_node(config: Config) -> None:
         StoragePeers(config, disk) as peers,
         EtcdAdmin(config, disk, peers) as admin,
     ):
-        repairer = SegmentRepairer(config, etcd, files, service.store, disk.is_voter)
+        repairer = SegmentRepairer(config, etcd, files, service.store, disk.is_voter, disk.list_leaving_addresses)
         member = EtcdMember(config, disk, peers, admin, repairer)
-        health_routes = HealthRoutes(config, member, repairer)
+        health_routes = HealthRoutes(config, disk, member, repairer)
         health_routes.add_routes(service.application)
         files.check_own_copy = health_routes.check_copy_counts
         clock = ClusterClock(config, files)
-        service.application.add_routes([peers.route, ClockService(clock).route])
+        changer = SetChanger(config, disk, peers, admin, etcd, files)
+        outside_node = OutsideNode(config, disk, peers, admin, etcd, service.store)
+        service.application.add_routes([peers.route, changer.route, ClockService(clock).route])
         add_log_routes(service, config, etcd, files, clock)
         disk_monitor = DiskMonitor(
             config.node.data_directory,
@@ -70,6 +74,8 @@ async def run_node(config: Config) -> None:
             return disk_monitor.get_fault() or (merged_fault and MERGED_DISK_FAULT + merged_fault)
 
         async with service, asyncio.TaskGroup() as tasks:
+            await outside_node.wait_until_admitted()
+            tasks.create_task(outside_node.restart_after_removal())
             if merged_directory:
                 tasks.create_task(merged_disk_monitor.run())
             for work in (disk_monitor.run(), repairer.run(), member.run(), clock.run(), trim_heap_periodically()):
@@ -77,5 +83,6 @@ async def run_node(config: Config) -> None:
             await member.supervisor.is_serving.wait()
             await repairer.has_caught_up.wait()
             remove_obsolete_files(disk.directory)
+            tasks.create_task(changer.run())
             tasks.create_task(run_leaderless_merges(config, etcd, files, LEADER_KEY))
             await Registration(etcd, config, "storage", get_disk_fault).run()

@@ -24,11 +24,12 @@ STATE_PATH = "/etcd/state"
 EXCLUSION_TIMEOUT = 10.0
 
 _REQUEST_TIMEOUT = 1.0
+_UNLISTED_INDEX = -1  # Of a node that the record has never listed.
 _CRASH_BACKOFF = 10.0  # For this long, the peers start without a member that has crashed.
 
 
 class _StateRequest(msgspec.Struct):
-    sender_index: int
+    sender_address: str
     record: VoterRecord
     needs_position: bool  # Reading the position scans etcd's last log file, of up to 64 MB.
 
@@ -53,11 +54,9 @@ def find_diverged_nodes(reports: dict[int, PeerReport]) -> set[int]:
 class StoragePeers:
     def __init__(self, config: Config, disk: EtcdDisk) -> None:
         self._config, self._disk = config, disk
-        self._addresses = config.cluster.storage_nodes
         self._session = create_peer_session(config, _REQUEST_TIMEOUT)
         self._initial_recovery_count = disk.record.recovery_count
-        self._failure_times: dict[int, float] = {}  # When each silent peer's first unanswered request was sent.
-        self.own_index = self._addresses.index(config.node.address)
+        self._failure_times: dict[str, float] = {}  # When each silent peer's first unanswered request was sent.
         self.route = web.post(STATE_PATH, self._serve_report)
         self.is_running = False
         self.is_disputed = False  # The last comparison of the databases could not tell which one is intact.
@@ -71,35 +70,63 @@ class StoragePeers:
     async def __aexit__(self, *_: object) -> None:
         await self._session.close()
 
+    @property
+    def addresses(self) -> tuple[str, ...]:
+        return self._disk.addresses
+
+    @property
+    def own_index(self) -> int:
+        index = self._disk.find_index(self._config.node.address)
+        return _UNLISTED_INDEX if index is None else index
+
+    async def request_report(self, address: str, *, needs_position: bool = False) -> PeerReport | None:
+        body = msgspec.json.encode(_StateRequest(self._config.node.address, self._disk.record, needs_position))
+        self._failure_times.setdefault(address, read_clock())
+        with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+            async with self._session.post(f"http://{address}{STATE_PATH}", data=body) as response:
+                report = msgspec.json.decode(await response.read(), type=PeerReport)
+            self._failure_times.pop(address, None)
+            return report
+        return None
+
     async def collect_reports(self, *, needs_position: bool = False) -> dict[int, PeerReport]:
         """Return the reports of this node and of the peers that answer, by node index."""
-        reports: dict[int, PeerReport] = {}
-        body = msgspec.json.encode(_StateRequest(self.own_index, self._disk.record, needs_position))
-
-        async def request_report(index: int) -> None:
-            self._failure_times.setdefault(index, read_clock())
-            with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
-                async with self._session.post(f"http://{self._addresses[index]}{STATE_PATH}", data=body) as response:
-                    reports[index] = msgspec.json.decode(await response.read(), type=PeerReport)
-                self._failure_times.pop(index, None)
-
-        await asyncio.gather(*map(request_report, set(range(len(self._addresses))) - {self.own_index}))
-        for report in reports.values():
+        # Another request may tell this process of a newer set than its record has.
+        addresses = list({*self._list_peers(), *self._config.cluster.storage_nodes} - {self._config.node.address})
+        results = await asyncio.gather(
+            *(self.request_report(node, needs_position=needs_position) for node in addresses)
+        )
+        for report in filter(None, results):
             self._disk.adopt_record(report.state.record)
-        reports[self.own_index] = await self._create_report(needs_position)
-        known_names = {index: name for report in reports.values() for index, name in report.node_names.items()}
-        current_names = {index: report.name for index, report in reports.items()}
-        self._disk.set_node_names(known_names | self._disk.node_names | current_names)
+        own_report, peers = await self._create_report(needs_position), self._list_peers()
+        reports = {
+            peers[node]: report for node, report in zip(addresses, results, strict=True) if report and node in peers
+        }
+        reports[self.own_index] = own_report
+        if self.own_index != _UNLISTED_INDEX:  # Otherwise the configured list may have other indexes than the record.
+            known_names = {index: name for report in reports.values() for index, name in report.node_names.items()}
+            current_names = {index: report.name for index, report in reports.items()}
+            self._disk.set_node_names(known_names | self._disk.node_names | current_names)
         self.last_reports = reports
         return reports
 
+    def _list_peers(self) -> dict[str, int]:
+        """Return the indexes of the set's nodes, and of those that join or leave it, by address."""
+        record, indexes = self._disk.record, self._disk.set_indexes
+        return {
+            node: index for index, node in enumerate(self.addresses) if index in indexes or record.is_changing(index)
+        }
+
     def get_absent_indexes(self, timeout: float) -> frozenset[int]:
-        return frozenset(index for index, time in self._failure_times.items() if read_clock() - time >= timeout)
+        now, times = read_clock(), self._failure_times
+        return frozenset(
+            index for node, index in self._list_peers().items() if now - times.get(node, math.inf) >= timeout
+        )
 
     def create_observation(self, reports: dict[int, PeerReport]) -> Observation:
         states = {index: report.state for index, report in reports.items()}
         states[self.own_index] = msgspec.structs.replace(states[self.own_index], record=self._get_record())
-        return Observation(len(self._addresses), self.own_index, states)
+        return Observation(len(self.addresses), self.own_index, states)
 
     def _get_record(self) -> VoterRecord:
         if (record := self._disk.record).recovery_count > self._initial_recovery_count:
@@ -137,7 +164,7 @@ class StoragePeers:
 
     async def _serve_report(self, http_request: web.Request) -> web.Response:
         request = msgspec.json.decode(await http_request.read(), type=_StateRequest)
-        self._failure_times.pop(request.sender_index, None)
+        self._failure_times.pop(request.sender_address, None)
         with contextlib.suppress(OSError):  # A node with a full disk still reports its log.
             self._disk.adopt_record(request.record)
         return web.json_response(body=msgspec.json.encode(await self._create_report(request.needs_position)))

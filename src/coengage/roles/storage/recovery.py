@@ -65,12 +65,9 @@ async def read_recovery_time(config: Config, files: FileClient) -> ClusterTime:
 
 
 async def prepare_recovery(
-    config: Config, etcd: EtcdClient, abandoned_indexes: Collection[int], recovery_count: int
+    config: Config, etcd: EtcdClient, addresses: Sequence[str], recovery_count: int
 ) -> list[Operation]:
-    """Drop the segments that no remaining node has, and return the writes that must precede any client's request."""
-    addresses = [
-        address for index, address in enumerate(config.cluster.storage_nodes) if index not in abandoned_indexes
-    ]
+    """Drop the segments that no node at `addresses` has, and return the writes that must precede any request."""
     catalog = await read_catalog(etcd)
     async with FileClient(config) as files:
         listings = await list_segment_files(files, addresses, len(catalog.segments))

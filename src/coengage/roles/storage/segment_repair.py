@@ -38,11 +38,17 @@ logger = structlog.get_logger(__name__)
 
 class SegmentRepairer:
     def __init__(
-        self, config: Config, etcd: EtcdClient, files: FileClient, store: FileStore, is_voter: Callable[[str], bool]
+        self,
+        config: Config,
+        etcd: EtcdClient,
+        files: FileClient,
+        store: FileStore,
+        is_voter: Callable[[str], bool],
+        list_leaving_addresses: Callable[[], list[str]] = list,
     ) -> None:
-        """`is_voter` takes the address of a storage node."""
+        """`is_voter` takes the address of a storage node. A leaving node keeps its copies until the change ends."""
         self._etcd, self._files, self._store, self._is_voter = etcd, files, store, is_voter
-        self._peers = [address for address in config.cluster.storage_nodes if address != config.node.address]
+        self._config, self._list_leaving_addresses = config, list_leaving_addresses
         self._verification_times: dict[str, float] = {}
         self._next_scrub_time = 0.0
         self._interval, self._expiry_time = _PASS_INTERVAL, -math.inf
@@ -56,6 +62,21 @@ class SegmentRepairer:
         self.last_error: str | None = None
         self.free_bytes: int | None = None  # For merged segments, at the last pass.
         self._unrestorable_names: set[str] = set()
+
+    @property
+    def _peers(self) -> list[str]:
+        return list(
+            {*self._config.cluster.storage_nodes, *self._list_leaving_addresses()} - {self._config.node.address}
+        )
+
+    async def copy_backlog(self) -> None:
+        """Repeat the catch-up until it is short. A joining node gets no uploads, so it falls behind meanwhile."""
+        while True:
+            start_time = read_clock()
+            await self.has_caught_up.wait()
+            if read_clock() - start_time < _COPY_SECONDS:
+                return
+            self.request_catch_up()
 
     def request_catch_up(self) -> None:
         self.has_caught_up.clear()
@@ -142,7 +163,7 @@ class SegmentRepairer:
 
     async def _copy_segment(self, segment: Segment) -> None:
         """A segment of which no voter has an intact copy stays missing, but doesn't keep this node from voting."""
-        file = segment.get_file(random.sample(self._peers, len(self._peers)))
+        file = segment.get_file(random.sample(peers := self._peers, len(peers)))
         # A merge needs a majority that has caught up, so a catch-up may use the space that is reserved for merges.
         space_name = file.name if segment.is_merged or self.has_caught_up.is_set() else ""
         with self._store.claim_space(space_name, file.size):

@@ -16,8 +16,7 @@ _CACHE_SECONDS = 1.0
 
 class StorageOutageCheck:
     def __init__(self, cluster: ClusterConfig, files: FileClient) -> None:
-        self._timeouts, self._files = dict.fromkeys(cluster.storage_nodes, _REQUEST_TIMEOUT), files
-        self._majority = cluster.majority
+        self._cluster, self._files = cluster, files
         self._lock = asyncio.Lock()
         self._reason: str | None = None
         self._expiry_time = -math.inf
@@ -26,11 +25,13 @@ class StorageOutageCheck:
         """Return None unless the storage nodes wait for another one. Call this after a request has failed."""
         async with self._lock:
             if read_clock() >= self._expiry_time:
-                health = await read_storage_health(self._files, self._timeouts)
+                health = await read_storage_health(
+                    self._files, dict.fromkeys(self._cluster.storage_nodes, _REQUEST_TIMEOUT)
+                )
                 nodes = list(filter(None, health.values()))
                 up_count = sum(not node.pending_step and not node.outage_reason for node in nodes)
                 reasons = [node.outage_reason for node in nodes if node.outage_reason]
-                self._reason = reasons[0] if reasons and up_count < self._majority else None
+                self._reason = reasons[0] if reasons and up_count < self._cluster.majority else None
                 self._expiry_time = read_clock() + _CACHE_SECONDS
         return self._reason and f"the storage nodes have no quorum: {self._reason}"
 

@@ -14,6 +14,7 @@ from coengage.core.logging import configure_logging
 from coengage.core.resources import read_memory_limit
 from coengage.core.tasks import start_task
 from coengage.etcd.client import EtcdClient
+from coengage.log.metadata.storage_set import follow_storage_set
 from coengage.log.write.committer import load_segment_kernels
 from coengage.log.write.writer import LogWriter
 from coengage.roles.server.app.context import IngestContext
@@ -52,6 +53,7 @@ class IngestProcess:
         service = IngestService(RouteTable(ROUTES), context, metrics, find_cause, buffer_sizes.body_bytes)
         accept_connections(socket.socket(fileno=connector_descriptor), service.handle_write)
         start_task(trim_heap_periodically())
+        start_task(follow_storage_set(config, saves_set=False))
 
     async def run_membership(self, identity: ClusterIdentity) -> bool:
         """Join the cluster, and return True once etcd's responses show that the whole server must restart."""
