@@ -6,7 +6,10 @@ import pytest
 
 from coengage.core.errors import UnavailableError
 from coengage.etcd.client import EtcdClient
-from tests.support.cluster_storage import StorageCluster, read_values
+from coengage.roles.storage.etcd_peer_port import close_entry_stream
+from coengage.roles.storage.etcd_wal import read_member_id
+from tests.support.cluster_storage import StorageCluster, connect_to_member, read_values
+from tests.support.waiting import wait_until_async
 
 
 async def write_value(cluster, value, timeout=30):
@@ -31,6 +34,24 @@ async def test_excluded_node_is_not_awaited_and_does_not_vote(storage_cluster):
     assert await read_values(cluster, range(3)) == [b"new value"] * 3
     cluster.kill_node(0)
     await write_value(cluster, b"newest value")
+
+
+async def test_leader_accepts_the_connection_that_ends_its_stream_to_a_member(storage_cluster):
+    cluster = storage_cluster
+    member_ids = [read_member_id(cluster.get_data_directory(index) / "etcd") for index in range(3)]
+
+    async def close_stream():
+        async with connect_to_member(cluster, 0) as member:
+            status = await member.call("maintenance/status", {}, timeout=60)
+        if "leader" not in status:
+            return False
+        leader_index = member_ids.index(int(status["leader"]))
+        address = cluster.config.cluster.storage_nodes[leader_index]
+        return await close_entry_stream(cluster.config, address, status, member_ids[leader_index - 1])
+
+    await wait_until_async(close_stream, "the end of the stream", 120)
+    await write_value(cluster, b"new value")
+    assert await read_values(cluster, range(3)) == [b"new value"] * 3
 
 
 async def test_five_nodes_restart_without_two_excluded_ones_and_still_need_three(tmp_path):

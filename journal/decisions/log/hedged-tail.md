@@ -35,8 +35,11 @@ The 2.2, 3.9 and 25.8 are from the minutes with the highest load average. **Thes
 **The bold figures have another cause.** Both were in seconds 13 to 19. In a third such run we had the logs: etcd answered nothing for 4.5 s, and then the silent node's exclusion
 was logged. etcd applies a member's removal only once its stream to that member has stopped, and a write to a full socket blocks for 5 s.
 [member_removal_stall.py](../../experiments/member_removal_stall.py) confirms that: removing a paused follower took 0.01 s twice, and 4.7 and 4.5 s right after 8 MiB of writes.
-So the stall needs the buffer to fill in the 5 s before the exclusion, which happened in 3 of 10 runs. **It is not fixed.** A later exclusion would only move the coincidence to a lower commit rate.
-Untried: transfer the leadership and wait 5 s before the removal, since a new leader only probes a silent member.
+So the stall needs the buffer to fill in the 5 s before the exclusion, which happened in 3 of 10 runs. A later exclusion would only move the coincidence to a lower commit rate.
+
+**The fix:** before it records an exclusion, a storage node opens that stream itself, on the leader's peer port. etcd replaces a stream by a newer connection as soon as no write is
+blocked, so the first byte on the new one proves that, and closing it leaves nothing to block. The wait moves out of etcd's apply loop. After 8 MiB, the removal then took 0.03 and 0.04 s,
+against 4.5 and 4.1 s in alternating runs. The route is internal to etcd, so a failure only skips the step. We did not try a transfer of the leadership, which drops proposals itself.
 
 ### At 463,000 events/s
 

@@ -14,7 +14,7 @@ from coengage.core.errors import InvalidInputError
 @pass_client
 @json_option
 def command(name: str, client: Client, as_json: bool) -> None:
-    """Stop listing the server, worker, controller or removed storage node NAME, which won't return. Erase its disk first."""
+    """Stop listing NAME, a server, worker, controller or removed storage node that won't return. Erase it first."""
     result = msgspec.json.decode(client.send_request("POST", "/v1/nodes/remove", msgspec.json.encode({"name": name})))
     if not result["removed"]:
         raise InvalidInputError(f"no node is named {name!r}: `coengage status` lists the nodes")

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Self
 
 import msgspec
@@ -15,8 +15,10 @@ from coengage.core.identity import process_membership
 from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put, Range, RangeResult
 from coengage.etcd.cluster_record import STORAGE_SET_KEY
 from coengage.etcd.membership import NodeInfo, encode_departure
+from coengage.etcd.messages import Message
 from coengage.roles.storage.admission import can_remove_member, can_stop_during_removal
 from coengage.roles.storage.etcd_disk import EtcdDisk
+from coengage.roles.storage.etcd_peer_port import close_entry_stream
 from coengage.roles.storage.etcd_process import get_peer_url
 from coengage.roles.storage.etcd_wal import LogPosition
 from coengage.roles.storage.peers import StoragePeers, find_diverged_nodes
@@ -118,6 +120,8 @@ class EtcdAdmin:
             if step is None:
                 return False
             if isinstance(step, VoterRecord):
+                if step.removal and step.removal.node_index in self._peers.get_absent_indexes(_TIMEOUT):
+                    await self._close_entry_stream(step.removal, members.values(), status)
                 writes = self._encode_set(step) if step.set_version != record.set_version else []
                 await self.replace_record(etcd, mod_revision, step, writes)
                 for index in step.excluded - record.excluded - record.outside:
@@ -132,6 +136,13 @@ class EtcdAdmin:
                 ):
                     raise UnavailableError("the replacement of an etcd member needs a majority of the other members")
                 await etcd.call("cluster/member/remove", {"ID": str(step.member_id)}, "write")
+
+    async def _close_entry_stream(self, silent_member: Member, members: Iterable[Member], status: Message) -> None:
+        for member in members:
+            if str(member.member_id) == status.get("leader"):
+                await close_entry_stream(
+                    self._config, self._disk.addresses[member.node_index], status, silent_member.member_id
+                )
 
     async def _add_member(self, etcd: EtcdClient, record: VoterRecord, index: int) -> bool:
         """Return whether the member is the own, and enlarges the quorum."""

@@ -8,7 +8,6 @@ import asyncio
 import collections
 import contextlib
 import enum
-import os
 from collections.abc import Collection
 from pathlib import Path
 from typing import NamedTuple
@@ -22,11 +21,10 @@ from coengage.core.errors import UnavailableError
 from coengage.etcd.checksums import CHECKSUM_FAILURE
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.cluster_record import CLUSTER_ID_KEY
-from coengage.roles.storage.etcd_process import get_peer_url
+from coengage.roles.storage.etcd_peer_port import request_peer_port
 from coengage.roles.storage.etcd_revisions import find_superseded_members, has_damaged_mod_revision
 from coengage.roles.storage.etcd_status_repair import delete_damaged_status_values
 from coengage.roles.storage.peers import PeerReport, StoragePeers
-from coengage.transport.security import create_tls_context, get_tls_files
 
 REVISION_DAMAGE = "etcd's database is damaged: a key's mod_revision, a lease ID or the cluster ID is wrong"
 
@@ -189,20 +187,10 @@ def judge_hashes(
 
 
 async def _read_hash(config: Config, address: str, revision: int, timeout: float) -> _Hash | None:
-    url = get_peer_url(config, address)
-    connector: aiohttp.BaseConnector
-    with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError), contextlib.ExitStack() as stack:
-        if socket_directory := config.cluster.etcd_socket_directory:
-            stack.callback(os.close, descriptor := os.open(socket_directory, os.O_PATH))
-            socket_path = f"/proc/self/fd/{descriptor}/{url.removeprefix('unix://')}"  # The limit is 107 bytes.
-            connector, url = aiohttp.UnixConnector(socket_path), "http://localhost"
-        else:
-            tls_files = get_tls_files(config)
-            connector = aiohttp.TCPConnector(ssl=create_tls_context(tls_files, is_server=False) if tls_files else True)
-        async with (
-            aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(timeout)) as session,
-            session.get(f"{url}/members/hashkv", json={"revision": revision}) as response,
-        ):
+    with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
+        async with request_peer_port(
+            config, address, "/members/hashkv", timeout, json={"revision": revision}
+        ) as response:
             message = msgspec.json.decode(await response.read())
             revisions = message.get("compact_revision", 0), revision or message["header"]["revision"]
             return _Hash(revisions, message.get("hash", 0))
