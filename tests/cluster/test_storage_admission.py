@@ -93,10 +93,23 @@ MUTATIONS = {
     ),
     "replace only a started member": (voters, "members[index].has_started", "True", "excluded"),
 }
+# The same, with a schedule that shows the violation.
+CHANGE_MUTATIONS = {
+    "discard a log of an earlier set": (
+        admission,
+        "if record.is_obsolete(own_state.position)",
+        "if False",
+        522,
+        "stuck",
+    ),
+    "admit by the smaller set": (admission, " - {self.uncertain_index}", "", 515, "lost"),
+    "an uncertain node needs its log": (admission, "if has_member and ", "if ", 67, "excluded"),
+    "remove a leaving member": (voters, "if leaving is not None and leaving in members", "if False", 4, "outside"),
+}
 
 
 def mutate_modules(rule):
-    module, original, replacement, *_ = MUTATIONS[rule]
+    module, original, replacement, *_ = (MUTATIONS | CHANGE_MUTATIONS)[rule]
     source = inspect.getsource(module)
     assert source.count(original) == 1
     mutant = types.ModuleType(module.__name__)
@@ -108,3 +121,11 @@ def mutate_modules(rule):
 def test_simulation_detects_removed_rule(rule):
     with pytest.raises(AssertionError, match=f": ({MUTATIONS[rule][-1]}): "):
         run_schedules(range(SCHEDULE_COUNT), *mutate_modules(rule))
+
+
+@pytest.mark.parametrize("rule", CHANGE_MUTATIONS)
+def test_simulation_of_changes_detects_removed_rule(rule):
+    *_, seed, violation = CHANGE_MUTATIONS[rule]
+    run_schedules([seed], simulation_type=ChangeSimulation)
+    with pytest.raises(AssertionError, match=f": {violation}: "):
+        run_schedules([seed], *mutate_modules(rule), ChangeSimulation)

@@ -24,7 +24,7 @@ async def test_health_and_relay_wait_for_the_kernels(monkeypatch):
     monkeypatch.setattr(health_routes, "load_merge_kernels", lambda: is_loaded.wait(30))
     member = Mock(supervisor=Mock(damage=None), describe_outage=lambda: None)
     repairer = Mock(get_measurement=lambda: (None, 0), free_bytes=0, get_unrestorable_names=list)
-    health_routes.HealthRoutes(Config(), member, repairer).add_routes(application)
+    health_routes.HealthRoutes(Config(), Mock(), member, repairer).add_routes(application)
     application.router.add_get(APPEND_PATH, accept_connection)
     async with test_utils.TestClient(test_utils.TestServer(application)) as client:
         connection = asyncio.create_task(client.get(APPEND_PATH))

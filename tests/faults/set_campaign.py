@@ -26,6 +26,7 @@ from tests.faults.campaign import report_history
 from tests.faults.checker import WRITE_KINDS
 from tests.faults.deployment import Deployment
 from tests.faults.history import read_history, select_successes
+from tests.faults.periods import SETTLING_SECONDS
 from tests.faults.process_faults import kill_node, pause_node, restore_snapshot, save_snapshot
 from tests.faults.scenario import RECOVERY_TIMEOUT, Step, inject_recoverable_step, inject_separately, run_scenario
 from tests.support.cluster import COMMAND
@@ -34,6 +35,7 @@ from tests.support.waiting import wait_until_async
 
 FAULTS = (kill_node, pause_node, restore_snapshot)
 VERBS = (*["add"] * 4, *["remove"] * 2, *["replace"] * 3)
+FAULT_FREE_SECONDS = 10
 OPTIONAL_CHECKS = ("failover", "shard_isolation", "write_order")  # These need other faults.
 
 
@@ -147,12 +149,18 @@ async def inject_changes(deployment, changes, recorder, generator):
             )
         fault = functools.wraps(change_storage)(functools.partial(change_storage, change, joining))
         await inject_recoverable_step(deployment, Step([(fault, oldest)], 0), recorder, generator)
-        await asyncio.sleep(4)
-    # A node with its disk needs no new list. A node that loses its disk does, once none of its list remains.
-    await inject_separately(
-        deployment, [Step([(kill_node, deployment.get_nodes("server")[0])], 1)], recorder, generator
-    )
+        await asyncio.sleep(SETTLING_SECONDS + 1)
     addresses = load_config(deployment.config_directory / "cluster.toml").cluster.storage_nodes
+    if set(addresses).isdisjoint(deployment.config.cluster.storage_nodes.configured):
+        await restart_with_old_files(deployment, addresses, recorder, generator)
+    else:
+        await asyncio.sleep(SETTLING_SECONDS + FAULT_FREE_SECONDS)
+
+
+async def restart_with_old_files(deployment, addresses, recorder, generator):
+    """A server finds the set by its disk. The workers, whose disks the scenario erases last, need the new list."""
+    step = Step([(kill_node, deployment.get_nodes("server")[0])], 1)
+    await inject_separately(deployment, [step], recorder, generator)
     for worker in deployment.get_nodes("worker"):
         config = parse_config(read_config_values(worker.config_path))
         write_config(worker.config_path, override_config(config, cluster={"storage_nodes": addresses}))

@@ -12,7 +12,11 @@ from tests.support.backups import back_up, read_backup_events
 
 async def prepare_log_recovery(log):
     """Return the log's writes of a recovery from the present state."""
-    return [write for write in await prepare_recovery(log.config, log.etcd, [], 1) if write.key.startswith("/log/")]
+    return [
+        write
+        for write in await prepare_recovery(log.config, log.etcd, log.addresses, 1)
+        if write.key.startswith("/log/")
+    ]
 
 
 @pytest.mark.parametrize("is_backed_up", [False, True])

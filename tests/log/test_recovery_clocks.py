@@ -24,6 +24,6 @@ async def test_version_is_a_true_time_during_the_recovery(log, monkeypatch, cloc
 
     monkeypatch.setattr(FileClient, "read_clock", read_shifted_clock)
     start_ms = time.time_ns() // 10**6
-    writes = await prepare_recovery(log.config, log.etcd, [0], 1)
+    writes = await prepare_recovery(log.config, log.etcd, log.addresses[1:], 1)
     version_ms = decode_record(writes[0].value, PublicationState).last_version // 1000
     assert start_ms <= version_ms <= time.time_ns() // 10**6

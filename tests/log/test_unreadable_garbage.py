@@ -59,7 +59,7 @@ async def test_unreadable_directory_may_hold_any_segment(log, tmp_path, monkeypa
     catalog = await GarbageCollector(log.etcd, log.files, ()).collect_garbage(listings)
     assert ErasureMonitor(log.config, log.etcd, log.files, log.leader_condition)._has_replaced_files(catalog, listings)
     monkeypatch.setattr(recovery, "list_segment_files", AsyncMock(return_value=listings))
-    await recovery.prepare_recovery(log.config, log.etcd, [], 1)
+    await recovery.prepare_recovery(log.config, log.etcd, log.addresses, 1)
     assert (await read_catalog(log.etcd)).segments == catalog.segments
 
 

@@ -18,6 +18,7 @@ from coengage.log.maintenance.schedule import run_maintenance
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.read.cut import open_cut
 from coengage.log.read.reader import SegmentReader
+from coengage.log.write.committer import load_segment_kernels
 from coengage.log.write.writer import LogWriter
 from coengage.transport.cluster_clock import ClusterClock
 from coengage.transport.files.client import FileClient
@@ -55,6 +56,7 @@ def start_maintenance(log):
 
 @contextlib.asynccontextmanager
 async def open_log(config):
+    load_segment_kernels()  # As in a server, so that no write's timeout includes a compilation.
     async with EtcdClient(config) as etcd, FileClient(config) as files, LogWriter(config, etcd, files) as writer:
         await etcd.put(LEADER_KEY, b"leader")
         yield RecordedLog(config, etcd, files, writer)

@@ -82,7 +82,7 @@ async def run_member(config: Config, role: Role, run_node: RunNode) -> None:
     check_node_links(config, is_storage=role == "storage")
     load_storage_set(config)
     process_membership.is_joining = True
-    async with create_task_group() as tasks:
+    async with asyncio.TaskGroup() as tasks:
         follower = tasks.create_task(follow_storage_set(config, saves_set=True))
         if role == "storage":
             await _run_storage_member(config, run_node)

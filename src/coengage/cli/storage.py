@@ -18,7 +18,7 @@ from coengage.log.metadata.storage_set import ChangeRequest, ChangeStatus, load_
 from coengage.transport.files.client import FileClient
 
 _POLL_INTERVAL = 0.5
-_START_TIMEOUT = 20.0  # Without any answer. After one, the command waits for as long as the change takes.
+_START_TIMEOUT = 20.0  # Until the change has started. The command then waits for as long as that takes.
 _ERASURE_TIMEOUT = 10.0
 
 

@@ -150,8 +150,8 @@ class EtcdClient(EtcdGateway):
         self._config.cluster.storage_nodes.adopt_set(storage_set)
         return storage_set.version
 
-    async def refresh_storage_set(self) -> None:
-        self.adopt_storage_set(await self.range(STORAGE_SET_KEY))
+    async def refresh_storage_set(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        self.adopt_storage_set(await self.range(STORAGE_SET_KEY, timeout=timeout))
 
     async def range(self, key: str, *, timeout: float = DEFAULT_TIMEOUT, **options: Any) -> RangeResult:
         """Read `Range(key, **options)`."""

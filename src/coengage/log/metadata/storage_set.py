@@ -20,7 +20,7 @@ from coengage.transport.long_requests import send_long_request
 
 CHANGE_PATH = "/v2/storage-set"
 POLL_INTERVAL = 2.5
-_HEALTH_TIMEOUT = 1.0
+_POLL_TIMEOUT, _HEALTH_TIMEOUT = 1.0, 2.0
 _REQUEST_TIMEOUT = 20.0
 
 
@@ -63,7 +63,7 @@ async def follow_storage_set(config: Config, *, saves_set: bool) -> NoReturn:
     async with EtcdClient(config, nodes) as etcd, FileClient(config) as files:
         while True:
             try:
-                await etcd.refresh_storage_set()
+                await etcd.refresh_storage_set(_POLL_TIMEOUT)
             except CoengageError:
                 await discover_storage_set(config, files)
             if saves_set and nodes.has_changed and saved_set != (current := nodes.current):

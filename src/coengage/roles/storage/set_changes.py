@@ -148,8 +148,6 @@ class SetChanger:
             raise InvalidInputError(
                 "a replacement needs 3 storage nodes: add the new node, and then remove the old one"
             )
-        if obstacle := find_obstacle(observation, address is not None, leaving_index):
-            raise InvalidInputError(obstacle)
         old_hosts, new_hosts = ([node.rpartition(":")[0] for node in nodes] for nodes in (old_set, new_set))
         if host := find_majority_host(new_hosts):
             hosts = {*new_hosts, *(node.address.rpartition(":")[0] for node in (await read_members(self._etcd)).live)}
@@ -159,6 +157,8 @@ class SetChanger:
                     f"{new_hosts.count(host)} of {len(new_hosts)} storage nodes would be on {host}, "
                     "so losing that machine could lose acknowledged events"
                 )
+        if obstacle := find_obstacle(observation, address is not None, leaving_index):
+            raise UnavailableError(obstacle)
 
     async def _check_joining_node(self, address: str) -> Operation:
         """Return the write that makes erasure wait for the node's disk, whose files it doesn't list yet."""

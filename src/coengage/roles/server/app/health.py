@@ -134,8 +134,9 @@ def _check_log(state: ClusterState) -> Iterator[Problem]:
         yield Problem(f"the erasure of deleted users is overdue: {erasure.pending_deletion_count} are pending")
     if state.log and state.log.erasure and state.log.erasure.pending_deletion_count:
         for departed_node in state.members.departed:
+            absence = "is outside the storage set" if departed_node.role == "storage" else "has left"
             yield Problem(
-                f"{departed_node.name} has left, and its disk may hold deleted users: start it, "
+                f"{departed_node.name} {absence}, and its disk may hold deleted users: start it, "
                 f"or delete its data directory and run `coengage remove-node {departed_node.name}`"
             )
     for segment in state.log.damaged_segments if state.log else ():
