@@ -6,8 +6,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from coengage.core.resources import read_private_memory
 from coengage.core.rows import Rows
-from coengage.live import counter_parts, frame_writer
+from coengage.jit.types import UInt8
+from coengage.live import counter_parts, frame_writer, own_tables
 from coengage.live.frame_encoding import decode_frame, encode_frame
 from coengage.live.frame_reader import FrameReader
 from coengage.live.frame_writer import FrameWriter
@@ -174,6 +176,12 @@ def test_encoding_keeps_any_values_and_rows(row_count):
     sections = [Section(POOL, draw_bytes(8), draw_bytes(4), 1, draw_bytes(3)), Section(COUNTER_PARTS, draw_bytes(32))]
     frame = Frame(1, 2, True, 3, sections)
     assert msgspec.msgpack.encode(decode_frame(encode_frame(frame))) == msgspec.msgpack.encode(frame)
+
+
+def test_sparse_rows_of_a_table_take_no_huge_pages():
+    table, initial_bytes = own_tables._allocate_table(UInt8, 1 << 30, 16 << 20), read_private_memory()
+    table.values[:: 2 << 20] = 1
+    assert read_private_memory() - initial_bytes < 256 << 20
 
 
 @pytest.mark.parametrize("shard_count", [1, 3, 10, 16, 20, 256])

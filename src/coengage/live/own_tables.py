@@ -1,5 +1,7 @@
 """Creates the writers of one shard's part of the shared tables, whose own arrays are in private memory."""
 
+import contextlib
+import mmap
 from typing import Any
 
 import numpy as np
@@ -88,7 +90,10 @@ def create_removed_items(parts: CounterParts) -> RemovedItems:
 
 
 def _allocate_table(element: Any, length: int, dense_length: int) -> Array[Any]:
-    """Use huge pages if the first `dense_length` elements, which get most accesses, fill several."""
-    if get_size(element) * dense_length < 8 * HUGE_PAGE_SIZE:
+    """Give the first `dense_length` elements huge pages if they fill several. Few of the others are ever written."""
+    if (dense_size := get_size(element) * dense_length) < 8 * HUGE_PAGE_SIZE:
         return allocate_array(element, length)
-    return Array(element, memoryview(map_huge_pages(get_size(element) * length))[: get_size(element) * length])
+    memory = map_huge_pages(size := get_size(element) * length)
+    with contextlib.suppress(AttributeError, OSError, ValueError):  # Without huge pages, or if all are dense.
+        memory.madvise(mmap.MADV_NOHUGEPAGE, dense_size + -dense_size % HUGE_PAGE_SIZE)
+    return Array(element, memoryview(memory)[:size])

@@ -27,7 +27,7 @@ START_MESSAGE, URGENT_START_MESSAGE = "start", "start urgently"
 KEEP_MESSAGE, _NEED_TIMEOUT = "keep", 2.0  # A subscriber repeats it while it receives another replica's snapshot.
 _PACED_BYTES_PER_SECOND = 60e6  # Of the snapshots of all shards together, before compression.
 CONNECT_TIMEOUT = 2.0
-_MAX_QUEUED_BYTES, _MAX_QUEUED_FRAMES = 128 << 20, 1000  # A subscriber that is further behind needs another snapshot.
+_MAX_QUEUED_BYTES, _MAX_QUEUED_FRAMES = 64 << 20, 1000  # A subscriber that is further behind needs another snapshot.
 MAX_INLINE_BYTES = 200_000  # Of a frame. That is under 1 ms of work.
 
 # `write(function, is_inline)` calls `function` after all earlier writes of the live state, even if it is cancelled.
