@@ -29,7 +29,7 @@ passed all applied deletions, for a snapshot. So replicas that are all late caus
 source. The snapshot replaces whole clusters in order, and the old stream keeps those that it has not reached. The lower of the two offsets counts meanwhile. Once the pool is
 complete, the new offset counts alone, unless it passes a deletion. Counter parts carry the subscription's number, and the snapshot's end clears the older ones.
 
-A swap needs no message: a displaced server leaves the routes 5 s before it unloads.
+A displaced server leaves the routes 5 s before it unloads, and [later if its subscribers need that](#swaps-and-bursts).
 
 **Priorities.** All writes of the tables share one lock. The server's own log waits for at most one frame, and frames for at most one section of a snapshot. With a fair
 lock, [40 servers never left a cycle](../../measurements/cluster/150m-nodes-on-changed-words.md#what-broke) of late sources and snapshots.
@@ -72,6 +72,28 @@ Two fault campaigns at a79cb27b had no violation: 12 faults of servers (seed 101
 
 `benchmarks.server_faults`, at 100,000 or 200,000 events/s, flagged 0, 0, 0 and 49% with a paused server, and 0, 0, 0, 7.8, 33 and 54% with one that was five times slower. A run without
 a fault flagged 25%. In the one flagged run whose logs were kept, all servers also lagged the log. So the hedge works, but the share needs a quiet machine, and the flagged runs are not explained.
+
+## Swaps and bursts
+
+The halves of a swap are not replica groups, so about half of the serving servers' streams lose their sources at its start. Then each server of the second half asks the first for all tables.
+By their layout, those have 1.1 GB at 290M nodes, and the small machines take 85 MB/s beside requests. Five seconds could not suffice, and those snapshots were not paced.
+
+| Change | Why |
+| --- | --- |
+| A subscriber tells its old source, four times a second, that a snapshot is running. A leaving server waits for the last such message, for up to 2 minutes. | A paused subscriber, or one without another replica, then holds nobody. The cost is a longer time at half of the capacity. |
+| A busy sender paces a snapshot, at 60 MB/s divided by the other shards. The subscriber lifts that when its source is late or lost. | Pacing at the receiver would also delay the changes between the sections. The downloads' adaptive rate would fall to its minimum on a server with twice its load. |
+| A late source's successor must be 0.3 of `pool_max_lag` ahead of it. | An empty frame arrives before the source's large one, so an equally late replica won. In a profile of an overloaded server, snapshots had half of the samples. |
+| Frames are split into byte planes, and compressed with LZ4. | On the small machines, a byte costs more in TLS and the tunnel than 1 ns of decoding. |
+
+| Codec, for 290M nodes at 2.5M events/s; one busy run | Share of the bytes: changes; snapshot | ns per byte: encoding; decoding |
+| --- | --- | --- |
+| **LZ4** | 0.52; 0.43 | 2.7; 1.0 |
+| zstd, level 1 | 0.46; 0.32 | 4.6; 2.0 |
+
+The changes of that run had 37 MB/s before compression. Swapping whole groups would avoid the first snapshots, but zones, and not groups, choose the sources.
+
+**Two faults that a review found.** A shard counted an item's live events in one byte, and assumed that an item with 256 has a counter part. If another item had taken that row, deleting the
+version's users blocked the item. A small hash table now has the carries. And a replica whose log had lost a deletion flagged its own responses, but not those of its subscribers.
 
 ## Options and wrong guesses
 

@@ -15,7 +15,7 @@ After a rollback, the rolled-back events could fill it, and later ones were neit
 | Which of those users lost all events? | A 64-bit Bloom filter per bucket, which errs toward the flag | Exactness needs unbounded memory. Flagging every unknown user after a wrap would flag all anonymous requests. |
 | Replayed events that the version has read, of a user whom it lacks | They take no block, and infer no cluster, so a deletion derives their queue from the user's hash. | Inferring one: after a wrap, a deletion missed the entries without a flag. Adding such users to the filter would flag them although no build could end that. |
 | Keys of new items | Never reused. A full table drops events, with the flag. | A ring of IDs: queues, counters, hidden bits, attribute cells and cached lists all hold keys, and a stale one would name another item. |
-| When is a build requested? | At three quarters of a ring, counted from the first event that the graph lacks | Counting all allocations: the replayed pool window would request builds that free nothing. |
+| When is a build requested? | At three quarters of a ring, counted from the first event that the graph lacks, or [earlier](#the-rings-size) | Counting all allocations: the replayed pool window would request builds that free nothing. |
 
 A reader copies a block and then checks its position against the ring's bound, so a paused process never returns overwritten events.
 Each block has the position of its list's first block, which makes the flag one comparison.
@@ -23,6 +23,26 @@ Each block has the position of its list's first block, which makes the flag one 
 A chunk of up to 65,536 events passes four steps, and different chunks are in different steps. Threads find the items for ranges of rows. One thread gives
 new items their keys, so that keys don't depend on timing. Each thread then scans one byte per row, and applies its partitions' rows. Last, three threads write
 the pool, the item queues and the counters.
+
+## The ring's size
+
+On [servers of 24 GiB](../../measurements/cluster/150m-nodes-on-changed-words.md), a version that filled the graph memory left a ring of 1.5 GiB, or 13 minutes of events. A build and its
+publication take as long there, and a burst of two minutes adds 30M events. So the ring needs about 90M. The same limit gave the planner 84 machines for 2.9B nodes.
+
+Bytes per event, counted from simulated blocks, for skewed users with a mean of 10 events:
+
+| Layout | Bytes | Blocks that a request reads | Why not |
+| --- | --: | --: | --- |
+| **Records of 24 bytes, doubling capacities** | **39.8** | 3.8 | |
+| Capacities that grow by half | 35.5 | 5.0 | Each block is a dependent cache miss. |
+| Records of 20 bytes | 33.7 | 3.8 | A deletion needs the event's own time and number, and a retry its whole fingerprint. |
+
+So the division changed instead. The ring has three quarters of the live memory, not half, and small servers have more live memory, because their shards' events per build don't shrink with them.
+A server of 24 GiB then has 3.6 GiB, or 95M events. By the planner, 290M nodes keep about a quarter of their list entries there instead of 35%, and 2.9B nodes need 74 machines.
+A reserve that follows the observed rate would not help the first version after a bulk load, which has seen no rate.
+
+A server also requests a build once its ring has less room than 2.5 times the events that arrived within the last build's duration. It doesn't extrapolate a shorter period,
+so a brief burst causes no build, and no request comes below 29% of the ring. With 2, the margin would not cover that burst. With 3, a refresh of 2 hours would need more shards.
 
 ## Where the time goes
 

@@ -112,3 +112,16 @@ Loopback hid that a request's transfer can outlast the silence timeout. [On 40 s
 sent again to another relay, and 12% of 2.5M events/s were acknowledged. Now a request of over 64 KiB is announced, so that the relay sends heartbeats while it arrives. A queue admits
 what its last slow commit saved in a second, at least 2 MiB, and doubles that after each fast one. The two changes were only measured together. A longer silence timeout would
 have delayed every failover, and a fixed small queue would refuse a single busy server's events at each election.
+
+## Compact blocks
+
+With 3 storage nodes and 4 replicas, a packed event of 31 bytes enters or leaves a storage node nine times. By that count, 2.5M events/s are 250 MB/s per node with the merges,
+near the 340 that the small machines reach when idle. So a relay stores segments of at least 12,288 events in [compact blocks](../../../src/coengage/log/format/compact_blocks.py), with format version 4.
+
+| Form, for integer IDs; one busy run | Bytes per event | ns per event: encoding; decoding | |
+| --- | --: | --- | --- |
+| **Varints, and IDs as a prefix and a number** | 13 to 14 | 83; 110 | One call for all blocks |
+| LZ4 | 19 to 21 | 110; 30 | 256 calls, each of which waits for the GIL |
+| zstd, level 1 | 10 to 12 | 280; 125 | The same, and too slow for a relay's serial commits at 2M events/s |
+
+UUIDs gain only the record's 11 bytes. The effect on separate machines is not measured. Merges still share the relay's GIL.

@@ -68,3 +68,19 @@ Reading the rules for ways in which a version exceeds its half without `serving.
 
 - The pool's overflow blocks grow with other shards' activities, which a full live state still applies. A deletion can touch 8 more bytes per item. Only the slack covers both.
 - Lists get only a quarter of the files' memory before events are evicted. In the runs with 1,536 MiB that was 7 to 14% of their entries, which the status reports as a problem.
+
+## Private memory at 150M nodes
+
+On [separate machines](../../measurements/cluster/150m-nodes-on-changed-words.md), a main process had 1.0 to 1.4 GB of private memory, and an ingest process up to 1.9 GB.
+
+| Process | Cause | Change |
+| --- | --- | --- |
+| Ingest | A failed commit's traceback kept its batches in a reference cycle, with two to three times their bytes. Large batches create too few objects to start a collection. | A refusal has no traceback. |
+| Ingest | Each request process could pass it 512 MiB. | One limit for all unanswered writes |
+| Main | By their layout, 0.45 GB were the shard's own tables, which the version's size already declares. | None |
+| Main | The owners of the pool's overflow blocks had huge pages, so a few long queues could take 0.3 GB. | Only a table's dense part has them. |
+| Main | The buffers of log reads grew with the limit, but their declaration didn't. | Both follow `core/buffer_sizes.py`. |
+
+**Wrong guess:** that the bodies in progress explained the ingest process. At that server's rate, they were under 40 MB.
+With a limit of 24,000 MiB on one machine, the main process peaked at 476 MiB with its tables while it replayed 20M events, and the ingest process at 232 MiB at 400,000 events/s.
+Together they declare about 1,150 MiB without the tables. Request processes' buffers are limited, but not declared.
