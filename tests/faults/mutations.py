@@ -276,7 +276,7 @@ MUTATIONS = {
     "no_build_after_wrap": Mutation(
         "wrap_recovery",
         "roles/server/versions/build_requests.py",
-        "feed.fill_monitor.needs_build() or ",
+        " or monitor.needs_build() or await _may_wrap_during_build(etcd, monitor)",
         "",
         node_groups=WORKER,
         create_workload=WrapWorkload,

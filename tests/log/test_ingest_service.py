@@ -14,9 +14,11 @@ from coengage.core.clock import read_clock
 from coengage.core.errors import OverloadError, UnavailableError
 from coengage.core.write_ids import generate_write_id
 from coengage.events.timestamps import get_time_ms
+from coengage.log.write.committer import load_segment_kernels
 from coengage.roles.server.app.body_decoders import CostQueue
 from coengage.roles.server.app.context import IngestContext
 from coengage.roles.server.app.routes import ROUTES
+from coengage.roles.server.http.event_bodies import decode_json_bodies
 from coengage.roles.server.http.parser import HttpRequest
 from coengage.roles.server.http.route import RouteTable
 from coengage.roles.server.ingest.channel import IngestClient, WriteHead, accept_connections
@@ -52,6 +54,8 @@ async def post_events(log, metrics):
         connections.add(connection)
         service.handle_write(connection, write)
 
+    load_segment_kernels()  # As in the ingest process. A compilation could outlast a batch's deadline.
+    decode_json_bodies([], tuple(log.config.events.weights))
     context, connections = IngestContext(log.config, log.writer), set()
     service = IngestService(RouteTable(ROUTES), context, metrics, AsyncMock(return_value=None), MAX_BODY_BYTES)
     client_connector, service_connector = socket.socketpair(type=socket.SOCK_DGRAM)

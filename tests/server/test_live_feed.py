@@ -17,6 +17,7 @@ from coengage.core.memory_division import LiveLimits
 from coengage.core.rows import Rows
 from coengage.core.slots import compute_slot
 from coengage.live import frame_writer
+from coengage.live.frames import POOL
 from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I, Request
@@ -82,6 +83,9 @@ class Server:
     async def wait_for_streams(self, offset):
         async def poll_log():
             await self.apply_log([], offset)
+            # A stream is current once its snapshot has passed the pool. The tests need the counters too.
+            if any(stream._successor and stream._reader.has_snapshot(POOL) for stream in self.feed.exchange._streams):
+                return False
             return self.loaded.applied_at[0] == self.loaded.applied_at[1]
 
         await wait_until_async(poll_log, "current streams")

@@ -54,7 +54,7 @@ async def _may_wrap_during_build(etcd: EtcdClient, monitor: FillMonitor) -> bool
 
 async def check_live_state(etcd: EtcdClient, version: int, feed: LiveFeed) -> None:
     monitor = feed.fill_monitor
-    if monitor.needs_build() or feed.has_inexact_removal() or await _may_wrap_during_build(etcd, monitor):
+    if feed.has_inexact_removal() or monitor.needs_build() or await _may_wrap_during_build(etcd, monitor):
         # The events that a rollback took out of the graph must not end it. Later ones would need a build anyway.
         await request_successor(etcd, version, monitor.may_lose_events)
 
