@@ -163,16 +163,16 @@ MUTATIONS = {
     "unflagged_neighbors": Mutation(
         "hidden_items",
         "roles/server/reads/retriever.py",
-        '"pool_degraded": is_degraded',
-        '"pool_degraded": False',
+        "self._is_late(), http_head",
+        "False, http_head",
         fault=partition_node,
         node_groups=EACH_SERVER,
     ),
     "deleted_neighbor": Mutation(
         "deleted_ids",
-        "retrieval/neighbors.py",
-        "order[~shard.find_blocked(keys[order])]",
-        "order",
+        "retrieval/similar_items.py",
+        "not is_bit_set(items.blocked, ranked_keys[rank])",
+        "True",
     ),
     "repeated_import": Mutation(
         "saved_events", "log/format/tombstones.py", "is_saved_later & is_new", "is_saved_later"

@@ -204,5 +204,5 @@ def test_haproxy_sends_each_user_to_a_server_of_that_users_shard(cluster, first_
 
 
 def test_documented_slots_are_right():
-    examples = re.findall(r"`(\S+)` has slot (\d+)", (ROOT_DIRECTORY / "docs" / "api.md").read_text())
+    examples = re.findall(r"`(\S+)` has slot (\d+)", (ROOT_DIRECTORY / "docs" / "clients.md").read_text())
     assert examples and all(compute_slot(user_id.encode()) == int(slot) for user_id, slot in examples)
