@@ -77,6 +77,17 @@ def test_indexes_are_ranks_by_hash(ids):
     assert [vocabulary.decode_ids()[index] for index in indexes] == ids
 
 
+@pytest.mark.parametrize("hash_mask", [2**64 - 1, 0xFF00_0000_0000_0FFF, 0xFFF0_0000_0000_0000])
+def test_many_ids_are_ranked_by_hash_and_then_by_bytes(monkeypatch, hash_mask):
+    """The masks give hashes that differ only in the bits that the first sort omits, and long runs of full slots."""
+    monkeypatch.setattr(vocabularies, "hash_ids", lambda ids: hash_ids(ids) & np.uint64(hash_mask))
+    ids = [str(number) * (number % 5) for number in np.random.default_rng(0).zipf(1.1, 20_000)]
+    vocabulary, indexes = vocabularies.encode_ids(pa.chunked_array([ids[:7], ids[7:]]))
+    expected = sorted(set(zip(vocabularies.hash_ids(pa.array(ids)).tolist(), ids, strict=True)))
+    assert list(zip(vocabulary.hashes.tolist(), vocabulary.decode_ids(), strict=True)) == expected
+    assert [expected[index][1] for index in indexes] == ids
+
+
 def test_ids_with_equal_hashes_stay_distinct_and_are_ordered_by_bytes(monkeypatch):
     monkeypatch.setattr(vocabularies, "hash_ids", lambda ids: np.array(list(map(len, ids.to_pylist())), np.uint64))
     vocabulary, indexes = vocabularies.encode_ids(pa.chunked_array([["c", "aa", "a", "c", "b"]]))
