@@ -2,8 +2,9 @@
 
 import math
 from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
 from itertools import chain, repeat
-from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,26 +12,15 @@ from numpy.typing import NDArray
 from coengage.core.cluster_counts import get_level_sizes
 from coengage.core.rows import NO_INDEX
 from coengage.graph.gather import sum_by_index
-from coengage.jit.arrays import prefetch_element
-from coengage.jit.columns import create_struct
 from coengage.jit.compile import compile_kernel
-from coengage.jit.float_lanes import fill_floats, multiply_add
-from coengage.jit.intrinsics import compile_entry, compile_inline, is_likely
-from coengage.jit.types import Array, Float32, Struct, UInt32
-from coengage.jit.vectors import (
-    LANE_COUNT,
-    find_first_lane,
-    load_vector,
-)
 from coengage.model.encoder import normalize_rows
+from coengage.model.nearest import Codebooks, find_nearest_centroids, pack_codebooks
 
 NO_CODE = NO_INDEX
 PROBE_COUNT = 4
 CAPACITY_FACTOR = 4  # Above this multiple of the mean size, a cluster passes users to related clusters.
 SAMPLES_PER_CENTROID = 128
-_BATCH_SIZE = 1024
 _ITERATION_COUNT, _SPLIT_SHIFT = 8, 1 / 1024
-_PREFETCH_DISTANCE = 4  # In vectors.
 _MAX_SAMPLE_SIZE = 1_000_000
 _MIN_BEAM_WIDTH, _MAX_BEAM_WIDTH = 3, 16  # First-level clusters whose second level is searched.
 _CLUSTERS_PER_BEAM_ENTRY = 2000
@@ -40,7 +30,8 @@ _MIN_RELATED_SCORE = 0.5  # Relative to the nearest cluster's score. A user neve
 _MIN_INTEREST_COSINE = 0.25  # Two standard deviations of the cosine of unrelated vectors with 64 dimensions.
 
 
-class Quantizer(NamedTuple):
+@dataclass(frozen=True)
+class Quantizer:
     """Each first-level centroid has its own codebook of residuals. A code is `first * branch_count + second`."""
 
     first_level: NDArray[np.float32]  # (first, dimension)
@@ -54,6 +45,10 @@ class Quantizer(NamedTuple):
     def cluster_count(self) -> int:
         return len(self.first_level) * self.branch_count
 
+    @cached_property
+    def packed_clusters(self) -> Codebooks:
+        return pack_codebooks(self.first_level[:, None] + self.second_level)
+
     @property
     def beam_width(self) -> int:
         """The more interests share a first-level centroid, the less it predicts where the nearest cluster is."""
@@ -66,7 +61,7 @@ def get_sample_size(user_count: int) -> int:
 
 def _find_nearest(vectors: NDArray[np.float32], centroids: NDArray[np.float32]) -> tuple[NDArray[np.uint32], float]:
     """Return each vector's nearest centroid, and the sum of the squared distances."""
-    codes, scores = _search_codebooks(vectors, [(np.arange(len(vectors)), centroids)], len(centroids), 1)
+    codes, scores = find_nearest_centroids(vectors, pack_codebooks(centroids[None]), 1)
     return codes.ravel(), float((np.vecdot(vectors, vectors) - 2 * scores.ravel()).clip(0).sum(dtype=np.float64))
 
 
@@ -113,78 +108,6 @@ def train_codebook(
     return centroids if compute_error(centroids) <= max_error else new_centroids
 
 
-class _Nearest(Struct):
-    """By vector: its `count` nearest centroids, whose scores descend."""
-
-    scores: Array[Float32]
-    codes: Array[UInt32]
-    count: int
-
-
-@compile_inline
-def _mark_greater(left: Any, right: Any) -> int:
-    """Compare float lanes. The bits of a positive difference are a positive integer."""
-    return int(multiply_add(right, -1.0, left) >= 1)
-
-
-@compile_inline
-def _insert_centroid(nearest: _Nearest, start: int, score: float, code: int) -> None:
-    scores, codes, column = nearest.scores[start:], nearest.codes[start:], nearest.count - 1
-    while column > 0 and scores[column - 1] < score:
-        scores[column], codes[column] = scores[column - 1], codes[column - 1]
-        column -= 1
-    scores[column], codes[column] = score, code
-
-
-@compile_entry
-def _merge_nearest(
-    products: Array[Float32], half_norms: Array[Float32], rows: Array[int], first_code: int, nearest: _Nearest
-) -> None:
-    """The nearest centroid has the highest `product - norm^2 / 2`. Both arrays end with a vector of padding."""
-    centroid_count, count = len(half_norms) - LANE_COUNT, nearest.count
-    for position in range(len(rows)):
-        next_start = count * rows[min(position + _PREFETCH_DISTANCE, len(rows) - 1)]
-        prefetch_element(nearest.scores, next_start + count - 1)
-        prefetch_element(nearest.codes, next_start + count - 1)
-        row_products, start = products[position * centroid_count :], count * rows[position]
-        threshold = fill_floats(nearest.scores[start + count - 1])
-        for block in range(0, centroid_count, LANE_COUNT):
-            block_scores = multiply_add(load_vector(half_norms, block), -1.0, load_vector(row_products, block))
-            lanes = _mark_greater(block_scores, threshold)
-            while not is_likely(lanes == 0) and block + find_first_lane(lanes) < centroid_count:
-                centroid = block + find_first_lane(lanes)
-                _insert_centroid(nearest, start, row_products[centroid] - half_norms[centroid], first_code + centroid)
-                threshold = fill_floats(nearest.scores[start + count - 1])
-                lanes &= lanes - 1 & _mark_greater(block_scores, threshold)
-
-
-def _allocate_padded(row_count: int, length: int) -> tuple[NDArray[np.float32], Array[Float32]]:
-    """Return a matrix, and its elements with a vector of padding."""
-    elements = np.zeros(row_count * length + LANE_COUNT, np.float32)
-    return elements[:-LANE_COUNT].reshape(row_count, length), Array(Float32, elements)
-
-
-def _search_codebooks(
-    vectors: NDArray[np.float32],
-    searches: Iterable[tuple[NDArray[np.int64], NDArray[np.float32]]],
-    codebook_size: int,
-    count: int,
-) -> tuple[NDArray[np.uint32], NDArray[np.float32]]:
-    """Return each vector's nearest centroids and their scores. A search is a codebook and the rows that visit it."""
-    scores = np.full((len(vectors), count), -np.inf, np.float32)
-    codes = np.full(scores.shape, NO_CODE, np.uint32)
-    products, product_array = _allocate_padded(min(len(vectors), _BATCH_SIZE), codebook_size)
-    half_norms, norm_array = _allocate_padded(1, codebook_size)
-    nearest = create_struct(_Nearest, scores, codes, count)
-    for index, (rows, codebook) in enumerate(searches):
-        half_norms[:] = np.vecdot(codebook, codebook) / 2
-        for start in range(0, len(rows), _BATCH_SIZE):
-            batch = rows[start : start + _BATCH_SIZE]
-            np.matmul(vectors.take(batch, axis=0), codebook.T, out=products[: len(batch)])
-            _merge_nearest(product_array, norm_array, Array(int, batch), index * codebook_size, nearest)
-    return codes, scores
-
-
 def _group_positions(labels: NDArray[np.uint32], label_count: int) -> list[NDArray[np.int64]]:
     """Return the positions at which each label occurs in the flattened `labels`."""
     boundaries = np.cumsum(np.bincount(labels.ravel(), minlength=label_count))[:-1]
@@ -192,9 +115,7 @@ def _group_positions(labels: NDArray[np.uint32], label_count: int) -> list[NDArr
 
 
 def find_parents(first_level: NDArray[np.float32], vectors: NDArray[np.float32], count: int) -> NDArray[np.uint32]:
-    return _search_codebooks(
-        vectors, [(np.arange(len(vectors)), first_level)], len(first_level), min(count, len(first_level))
-    )[0]
+    return find_nearest_centroids(vectors, pack_codebooks(first_level[None]), min(count, len(first_level)))[0]
 
 
 def train_first_level(
@@ -239,11 +160,7 @@ def _search_clusters(
     quantizer: Quantizer, embeddings: NDArray[np.float32], count: int, beam_width: int
 ) -> tuple[NDArray[np.uint32], NDArray[np.float32]]:
     parents = find_parents(quantizer.first_level, embeddings, beam_width)
-    searches = (
-        (positions // parents.shape[1], quantizer.first_level[parent] + quantizer.second_level[parent])
-        for parent, positions in enumerate(_group_positions(parents, len(quantizer.first_level)))
-    )
-    codes, scores = _search_codebooks(embeddings, searches, quantizer.branch_count, count)
+    codes, scores = find_nearest_centroids(embeddings, quantizer.packed_clusters, count, parents)
     codes[~embeddings.any(axis=1)] = NO_CODE
     return codes, scores
 
