@@ -1,5 +1,6 @@
 """Worker faults during a build, and the checksum that they must not change."""
 
+import re
 import signal
 import time
 
@@ -20,6 +21,8 @@ def run_fault(send_signal, fault, is_finished):
 
 
 def get_output_checksum(client):
+    """Cover the edges and lists. Codes change with every build, whose training starts from the previous models."""
     manifest = Manifest.model_validate_json(client.send_request("GET", "/v1/export"))
     groups = manifest.common_files, manifest.export_files, *manifest.shard_files
-    return compute_checksum(file.checksum.encode() for files in groups for file in files)
+    files = (file for files in groups for file in files if re.search(r"/(.*-edges|(user|item)-lists)/", file.name))
+    return compute_checksum(file.checksum.encode() for file in files)

@@ -1,8 +1,9 @@
 """The search for vectors' nearest centroids, with 16-bit integers: their products are faster than float32's.
 
-Elements are rounded to 2^-15 of the largest norm. See journal/decisions/build/large-build-costs.md.
+Elements are rounded to a power of two, near 2^-14 of the largest norm. See journal/decisions/build/large-build-costs.md.
 """
 
+import math
 from typing import Any
 
 import numpy as np
@@ -27,7 +28,7 @@ from coengage.jit.vectors import (
     store_vector,
 )
 
-_MAX_NORM = 2**15 - 1
+_MAX_NORM = 30_000  # In units. It is no power of two, so all batches of unit vectors get the same unit.
 _NO_SCORE = -1e30  # Finite, because differences of scores are compared.
 _GROUP_SIZE = 4  # Vectors that share each load of a codebook.
 
@@ -123,7 +124,8 @@ def _visit_codebooks(search: _Search, codebooks: Codebooks, visitors: Array[int]
 def _round_to_pairs(vectors: NDArray[np.float32], row_count: int) -> tuple[NDArray[np.int32], float]:
     """Return pairs of int16 and their unit. The last axis but one is padded to `row_count`."""
     *outer_shape, count, dimension = vectors.shape
-    unit = max(float(np.vecdot(vectors, vectors).max(initial=0)) ** 0.5, 1e-15) / _MAX_NORM
+    max_norm = max(math.sqrt(np.vecdot(vectors, vectors).max(initial=0)), 1e-15)
+    unit = 2.0 ** math.ceil(math.log2(max_norm / _MAX_NORM))
     elements = np.zeros((*outer_shape, row_count, dimension + dimension % 2), np.int16)
     np.rint(vectors / unit, out=elements[..., :count, :dimension], casting="unsafe")
     return elements.view(np.int32), unit
