@@ -99,7 +99,7 @@ class AggregateMerger:
         max_file_rows = get_max_task_events(self._config.build, rows.id_bytes / max(rows.row_count, 1))
         task_count = max(-(-rows.row_count // max_file_rows), _MIN_SPLIT_TASK_COUNT)
         max_width = max(SLOT_COUNT * reader_count // task_count, 1) if len(slots) == SLOT_COUNT else 1
-        width = 1 << max_width.bit_length() - 1
+        width = min(1 << max_width.bit_length() - 1, SLOT_COUNT)
         tasks = [(range(slot, slot + width), reader) for slot in slots[::width] for reader in range(reader_count)]
         inputs = SplitInputs(rows, tasks, part_count, max_file_rows)
         files, totals = zip(*self._executor.run_stage("split", split_slots, inputs, len(tasks)), strict=True)
