@@ -38,6 +38,7 @@ and link its successor from its first paragraph.
 - [Idle workers in a build of 150M nodes](decisions/build/stage-scheduling.md)
 - [One copy of intermediate files](decisions/build/single-copies.md)
 - [A worker's cache of operand rows](decisions/build/row-cache.md)
+- [What a large build still waited for](decisions/build/large-build-costs.md)
 
 ### Ranking
 

@@ -18,6 +18,8 @@ All runs were single runs on a shared machine, so only large differences count.
 A term is one probe of a table in L1 or L2 and a share of a radix selection, so its roofline is about 3 ns. It measured 7.5 ns for PageRank and 10 to 15 ns for I-I on a loaded machine. Tables of 2, 8 and 16 times the term count, and keys interleaved with sums, made no difference that exceeded the noise. I stopped there, because the network bounds a cluster's build ([build-partitions.md](build-partitions.md)).
 
 ## Entry size
+Superseded by [rows with a base code](large-build-costs.md#narrower-operand-rows).
+
 An entry was a 32-bit index, an 8-bit weight code and, for I-I, a byte for the time step. A row now states its index width, and the code takes the remaining 6 to 8 bits. Up to 2^26 nodes of a type, that makes 4 bytes instead of 5, and 5 instead of 6 with the time step. The worst weight error grows from 4.5% to 7.2%.
 
 ## A false timeout

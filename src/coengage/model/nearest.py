@@ -1,6 +1,7 @@
 """The search for vectors' nearest centroids, with 16-bit integers: their products are faster than float32's.
 
-Elements are rounded to a power of two, near 2^-14 of the largest norm. See journal/decisions/build/large-build-costs.md.
+Elements are rounded to a power of two, near 2^-14 of the largest norm.
+See journal/decisions/build/large-build-costs.md.
 """
 
 import math
