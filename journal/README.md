@@ -83,7 +83,7 @@ and link its successor from its first paragraph.
 
 - [Requests without rounds](decisions/requests/no-rounds.md)
 - [One kernel from socket to socket](decisions/requests/direct-responses.md)
-- [The forwarding hop in kernels](decisions/requests/forwarding.md)
+- [Forwarding in kernels](decisions/requests/forwarding.md)
 - [What a server that can't read the log answers](decisions/requests/lagging-server.md)
 - [Overload removes work](decisions/requests/overload.md)
 - [Batching, shard reads and overload](decisions/requests/request-batching.md)

@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from coengage.core.replica_choice import PROBE_INTERVAL, Replica, choose_replica
+from coengage.core.replica_choice import PROBE_INTERVAL, Replica, choose_replica, list_best_replicas
 
 
 def count_choices(replicas, latencies, request_count, preferred=None):
@@ -39,6 +39,21 @@ def test_a_slow_replica_gets_only_probes_until_it_recovers(replicas, slow_factor
     assert 0 < count_choices(replicas, slow, 10_000)[0] <= 10_000 / PROBE_INTERVAL
     count_choices(replicas, healthy, 1000)
     assert min(count_choices(replicas, healthy, 2000)) > 400
+
+
+def test_the_least_busy_of_the_best_replicas_is_the_choice_unless_a_probe_is_due():
+    generator = random.Random(0)
+    for _ in range(2000):
+        replicas = [Replica() for _ in range(generator.randint(1, 4))]
+        for replica, count in zip(replicas, generator.sample(range(5), len(replicas)), strict=True):
+            replica.mean_latency, replica.outstanding_count = generator.choice([0.001, 0.002, 0.01]), count
+            replica.is_remote, replica.skipped_count = generator.random() < 0.3, generator.choice([0, PROBE_INTERVAL])
+        best_replicas = list_best_replicas(replicas, replicas[0])
+        probed = [replica for replica in replicas if replica.skipped_count and not replica.outstanding_count]
+        assert bool(best_replicas) == (len(replicas) == 1 or not probed)
+        assert replicas[0] not in best_replicas[1:]
+        least_busy = min(best_replicas or probed, key=lambda replica: replica.outstanding_count)
+        assert choose_replica(replicas, replicas[0]) is least_busy
 
 
 def test_one_fast_replica_does_not_get_all_requests(replicas):

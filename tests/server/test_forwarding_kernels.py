@@ -76,6 +76,14 @@ class Cluster:
     async def read_response(self):
         return json.loads((await asyncio.to_thread(send_sequentially, self.front, [format_target(USER_IDS[1][0])]))[0])
 
+    async def wait_for_healthy_replicas(self):
+        async def are_replicas_healthy():
+            await self.read_response()
+            peers = self.front.shards._replicas[1][1]
+            return all(peer.check_health(read_clock()) == HEALTHY and not peer.outstanding_count for peer in peers)
+
+        await wait_until_async(are_replicas_healthy, "connections to both replicas")
+
     async def wait_for_kernel_response(self):
         """Return a response of shard 1 whose message Python has handled at neither end."""
         responses = []
@@ -165,18 +173,26 @@ FAULTS = {
 @pytest.mark.parametrize("replica_index", [0, 1])
 async def test_the_other_replica_answers_after_a_fault(cluster, monkeypatch, fault, replica_index):
     monkeypatch.setattr("coengage.roles.server.shards.call.READ_TIMEOUT", 600)
-    monkeypatch.setattr("coengage.roles.server.shards.call.OVERDUE_SECONDS", 600)  # No lagging reply is accepted.
+    for module in ("call", "peer"):  # No lagging reply is accepted.
+        monkeypatch.setattr(f"coengage.roles.server.shards.{module}.OVERDUE_SECONDS", 600)
     expected_response = await cluster.wait_for_kernel_response()
-
-    async def are_replicas_healthy():
-        await cluster.read_response()
-        return all(peer.get_rank(read_clock()) == (HEALTHY, False) for peer in cluster.front.shards._replicas[1][1])
-
-    await wait_until_async(are_replicas_healthy, "connections to both replicas")
+    await cluster.wait_for_healthy_replicas()
     FAULTS[fault](cluster.replicas[replica_index])
     for _ in range(20):
         assert await cluster.read_response() == expected_response
     assert await cluster.wait_for_kernel_response() == expected_response
+
+
+async def test_kernels_leave_a_slow_replica_for_the_other_one(cluster):
+    await cluster.wait_for_healthy_replicas()
+    peers = cluster.front.shards._replicas[1][1]
+    for slow_peer, fast_peer in (peers, peers[::-1]):
+        for peer in peers:
+            peer.collect_replies()
+            peer.mean_latency, peer.skipped_count = 0.001, 0
+        link = slow_peer._connection.state
+        link.reply_count, link.latency_sum = 20, 20 * 0.005
+        assert cluster.front.shards.list_candidates(1, 1) == [fast_peer._connection.descriptor]
 
 
 async def test_a_shard_without_the_version_fails_its_requests(cluster):

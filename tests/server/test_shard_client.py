@@ -270,7 +270,7 @@ async def test_a_replica_with_a_degraded_pool_is_used_only_if_the_others_fail(mo
 
 async def test_a_queue_of_messages_sheds_the_oldest_and_skips_those_of_closed_connections(monkeypatch):
     monkeypatch.setattr("coengage.roles.server.runtime.admission.BURST_SECONDS", 0)
-    monkeypatch.setattr("coengage.roles.server.shards.service.TURN_SECONDS", 3600)
+    monkeypatch.setattr("coengage.roles.server.shards.service._TURN_SECONDS", 3600)
     queue, services = MessageQueue(max_wait=0), [ShardService({}, None) for _ in range(5)]
     for index, service in enumerate(services):
         service._queue, service.send_frame, service.answer_message = queue, Mock(), Mock()

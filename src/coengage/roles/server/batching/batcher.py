@@ -13,10 +13,11 @@ from coengage.roles.server.batching.interval import BatchInterval
 from coengage.roles.server.batching.peer_turns import PeerTurns
 from coengage.roles.server.batching.responder import Responder
 from coengage.roles.server.batching.sender import ResponseSender
+from coengage.roles.server.batching.slice_kernels import SLICE_LENGTH
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import MAX_QUEUE_LENGTH, ReplyAddress
 from coengage.roles.server.http.shedding import OVERLOAD_ERROR
-from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS, MIN_CAPACITY, AdmissionRule, compute_max_wait
+from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS, AdmissionRule, compute_max_wait
 
 _MAX_RUNNING_BATCHES = 2
 _OVERLOAD_BATCH_COUNT = 4  # An overloaded queue is served in this many batches, between which other work runs.
@@ -150,7 +151,7 @@ class Batcher:
         self._interval.observe_batch(now, queue.length, responder.running_count > 0)
         admission, length, started_at = self._admission, queue.length, time.monotonic()
         batch_count = _OVERLOAD_BATCH_COUNT if admission.is_overloaded(now) else 1
-        max_count = min(max(admission.capacity // batch_count, MIN_CAPACITY), MAX_BATCH_SIZE)
+        max_count = min(max(admission.capacity // batch_count, SLICE_LENGTH), MAX_BATCH_SIZE)
         remaining_count = min(length, max_count) - self._direct.answer_queued(max_count)
         if remaining_count > 0:
             responder.answer_batch(queue.pop_batch(remaining_count))

@@ -25,8 +25,9 @@ from coengage.roles.server.batching.sender import ResponseSender
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.http.request_queue import Batch
 from coengage.roles.server.reads.retriever import Retriever
+from coengage.roles.server.runtime.admission import MAX_WAIT_SECONDS
 from coengage.roles.server.shards.link import MAX_LINK_INPUT_BYTES, LinkGroup
-from coengage.roles.server.shards.service import TURN_SECONDS, MessageQueue, get_reply_kind, reject_message
+from coengage.roles.server.shards.service import MessageQueue, get_reply_kind, reject_message
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 _EVENT_CAPACITY = 1024
@@ -104,9 +105,13 @@ class PeerTurns:
             self._start_timer()
 
     def _read_links(self, loaded: LoadedVersion) -> None:
-        """What exceeds TURN_SECONDS goes to the queue, which sheds."""
+        """Requests that exceed MAX_WAIT_SECONDS go to the queue, which sheds.
+
+        That is longer than a batch of the own clients. So where all servers are overloaded, they refuse requests
+        before forwarding them.
+        """
         turn, steps, version = self._turn, loaded.engine.local_steps, loaded.version
-        deadline, is_start, accepts_requests = time.monotonic() + TURN_SECONDS, True, loaded.is_replayed()
+        deadline, is_start, accepts_requests = time.monotonic() + MAX_WAIT_SECONDS, True, loaded.is_replayed()
         while True:
             accepts_requests &= not self._queue.messages
             try:

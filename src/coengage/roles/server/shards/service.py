@@ -14,7 +14,7 @@ from coengage.roles.server.shards.link import LinkGroup, ShardLink
 from coengage.roles.server.shards.link_kernels import DEGRADED, FRESH, LAGGING, OVERLOADED, PING, REFUSED
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
-TURN_SECONDS = 0.006  # More than a batch of the own clients takes, because a sender has already spent time on these.
+_TURN_SECONDS = 0.006  # More than a batch of the own clients takes, because a sender has already spent time on these.
 logger = structlog.get_logger(__name__)
 
 
@@ -66,7 +66,7 @@ class MessageQueue:
             message.service.send_frame(*message.call, OVERLOADED, b"")
         initial_count = self._request_count
         try:
-            while self.messages and now - started_at < TURN_SECONDS:
+            while self.messages and now - started_at < _TURN_SECONDS:
                 service, call, payload = self._pop_message()
                 if not service.transport.is_closing():
                     service.answer_message(call, payload)
