@@ -54,6 +54,17 @@ async def test_a_withdrawn_lease_ends_the_permit_at_once(server):
     assert (await asyncio.to_thread(send_requests)).status == 503
 
 
+async def test_a_flag_ends_as_soon_as_the_pool_has_caught_up(server):
+    def send_requests():
+        with HttpSocket(server.port) as connection:
+            server.set_lag(3600)
+            assert send_until(connection, read_clock() + 0.02).decode_json()["pool_degraded"]
+            server.set_lag(-3600)
+            return connection.send_request(TARGET).decode_json()
+
+    assert not (await asyncio.to_thread(send_requests))["pool_degraded"]
+
+
 async def test_direct_responses_equal_the_others_and_are_counted(server):
     def send_requests():
         with HttpSocket(server.port) as connection:

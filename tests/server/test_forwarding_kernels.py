@@ -215,7 +215,6 @@ async def test_a_response_has_the_forwarding_servers_version(cluster):
 
 @pytest.mark.parametrize("cause", ["own pool", "replicas' pools", "age"])
 async def test_kernels_flag_forwarded_responses(cluster, monkeypatch, cause):
-    monkeypatch.setattr("coengage.roles.server.batching.permit._MAX_FLAGGED_SECONDS", 600)
     monkeypatch.setattr("coengage.roles.server.shards.peer._AVOIDANCE_SECONDS", 600)
     expected_response = await cluster.wait_for_kernel_response()
     for server in {"own pool": [cluster.front], "replicas' pools": cluster.replicas, "age": []}[cause]:

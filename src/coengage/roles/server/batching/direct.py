@@ -10,12 +10,13 @@ from coengage.retrieval.engine import Engine
 from coengage.retrieval.local_responses import rank_message
 from coengage.roles.server.batching.forwarded_calls import ForwardedCalls
 from coengage.roles.server.batching.peer_kernels import receive_frames, send_replies
+from coengage.roles.server.batching.permit_kernels import is_valid
 from coengage.roles.server.batching.sender import ResponseSender
 from coengage.roles.server.batching.slice_kernels import NO_PERMIT, SLICE_LENGTH, Slice, finish_slice, start_slice
 from coengage.roles.server.http.connection_group import ConnectionGroup
 from coengage.roles.server.reads.retriever import Retriever
 
-DIRECT_KERNELS: tuple[Any, ...] = (rank_message, start_slice, finish_slice, receive_frames, send_replies)
+DIRECT_KERNELS: tuple[Any, ...] = (rank_message, start_slice, finish_slice, receive_frames, send_replies, is_valid)
 
 
 def compile_direct_kernels() -> None:

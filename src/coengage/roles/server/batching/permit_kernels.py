@@ -4,7 +4,7 @@ import time
 
 from coengage.core.clock import CLOCK_ID
 from coengage.jit.arrays import get_array_address
-from coengage.jit.intrinsics import compile_helper
+from coengage.jit.intrinsics import compile_entry, compile_helper
 from coengage.jit.system_calls import clock_gettime
 from coengage.jit.types import Array, Bytes, Struct
 from coengage.roles.server.http.request_ids import copy_with_request_ids
@@ -23,6 +23,9 @@ class Permit(Struct):
     is_degraded: bool
     permitted_state: Bytes
     serving_state: Bytes
+    # With `is_degraded`, it also ends when the version's freshness times change, so that no flag outlasts its cause.
+    permitted_freshness: Bytes
+    freshness: Bytes
     timespec: Array[int]
 
 
@@ -43,11 +46,19 @@ def read_seconds(permit: Permit, clock_id: int) -> float:
 
 
 @compile_helper
-def is_valid(permit: Permit) -> bool:
+def _is_unchanged(permitted: Bytes, current: Bytes) -> bool:
     is_unchanged = True
-    for index in range(len(permit.permitted_state)):
-        is_unchanged &= permit.permitted_state[index] == permit.serving_state[index]
-    return is_unchanged and read_seconds(permit, CLOCK_ID) < permit.deadline
+    for index in range(len(permitted)):
+        is_unchanged &= permitted[index] == current[index]
+    return is_unchanged
+
+
+@compile_entry
+def is_valid(permit: Permit) -> bool:
+    if not _is_unchanged(permit.permitted_state, permit.serving_state):
+        return False
+    is_in_time = read_seconds(permit, CLOCK_ID) < permit.deadline
+    return is_in_time and _is_unchanged(permit.permitted_freshness, permit.freshness)
 
 
 @compile_helper
