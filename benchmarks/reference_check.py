@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from benchmarks.request_load import RequestLoad, sample_user_ids
 from coengage import Client
+from coengage.config.fusion import CANDIDATE_COUNT
 from coengage.core.manifest import Manifest
 from coengage.events.timestamps import get_time_ms
 from coengage.events.validation import normalize_events
@@ -18,7 +19,6 @@ from coengage.index.formats import ITEM_IDS, ItemCounts
 from coengage.index.shard_files import ShardFiles
 from coengage.live.counters import LEADER_COUNT
 from coengage.retrieval.requests import Request
-from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 from tests.support.retrieval_reference import ReferenceEngine, ReferenceGraph
 
 LIVE_EVENT_COUNT = 2000

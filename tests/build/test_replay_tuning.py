@@ -9,13 +9,16 @@ from coengage import Recommender
 from coengage.build.executors.local_executor import LocalStore
 from coengage.build.local_build import build_locally
 from coengage.build.tuning.feedback import find_feedback_start
+from coengage.build.tuning.replay import choose_network_depth
 from coengage.build.tuning.source_weights import fit_mixture
 from coengage.config import parse_config
+from coengage.config.fusion import FusionNetwork
 from coengage.config.ranking import RankingConfig
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import Manifest
 from coengage.events.attributes import ATTRIBUTE_SCHEMA
 from coengage.events.tables import read_event_table
+from coengage.retrieval.scoring.fusion import create_fusion_inputs
 from tests.support.attribute_columns import add_attribute_columns
 from tests.support.graph_reference import aggregate_table, create_events
 
@@ -172,3 +175,12 @@ def test_replay_starts_after_an_import_without_timestamps():
     )
     ranking = Recommender.fit(events, {"ranking": GRAPH_VALUES}).manifest.ranking
     assert ranking.trending_shares != RankingConfig().trending_shares
+
+
+@pytest.mark.parametrize(("target_rank", "expected_depth"), [(5, None), (60, 64), (100, 128), (230, 256)])
+def test_network_gets_the_lowest_depth_that_reaches_its_targets(target_rank, expected_depth):
+    inputs, labels = create_fusion_inputs(100), np.zeros((100, 256), np.float32)
+    inputs.totals[:], inputs.contexts[:, 0] = 2000 - np.arange(256), 1
+    inputs.features[:, target_rank, 0] = labels[:, target_rank] = 1
+    network = FusionNetwork(context_weights=(5.0, *FusionNetwork().context_weights[1:]))
+    assert choose_network_depth(network, inputs, labels) == expected_depth

@@ -19,7 +19,8 @@ def create_random_network(seed):
     generator, network = np.random.default_rng(seed), FusionNetwork()
     names = "context_weights", "hidden_weights", "output_weights"
     weights = {name: generator.normal(0, 0.1, len(getattr(network, name))).tolist() for name in names}
-    return FusionNetwork(sample_share=1 / (1 + seed % 2), protects_new_items=seed % 3 == 0, **weights)
+    depth = (256, 64, 256, 100)[seed % 4]
+    return FusionNetwork(sample_share=1 / (1 + seed % 2), protects_new_items=seed % 3 == 0, depth=depth, **weights)
 
 
 def interpolate_log2(value):
@@ -39,7 +40,7 @@ def rescore_candidates(network, candidates, idle_ms, seed_count, is_new_user):
         features += [math.log2(max(16 * count * share, 1)) for count in item.counts]
         units = np.maximum(features @ np.reshape(network.hidden_weights, (14, 16)) + biases, 0)
         output = features @ linear_weights + units @ network.output_weights
-        logits.append(interpolate_log2(score * 1024e6) + output if score else -1000)
+        logits.append(interpolate_log2(score * 1024e6) + output if score and len(logits) < network.depth else -1000)
     exponents, fractions = np.divmod(np.subtract(logits, max(logits, default=0)), 1)
     exponentials = 2**exponents * (1 + fractions)
     sums = np.array([score for _, score, *_ in candidates])

@@ -60,7 +60,7 @@ class RankingConfig(Section):
     learn_fusion: bool = True
     """Whether tuning may fit `fusion`. It never does if you set a fusion weight."""
     fusion: FusionNetwork | None = None
-    """The network that rescores the best 256 candidates. Tuning fits it, and keeps it only if it raises recall."""
+    """The network that rescores up to 256 candidates. Tuning fits it, and keeps it only if it raises recall."""
 
     @field_validator("trending_shares")
     @classmethod

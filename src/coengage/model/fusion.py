@@ -62,8 +62,10 @@ def compute_scores(network: FusionNetwork, inputs: FusionInputs) -> Floats:
         np.array(network.hidden_weights, np.float32).reshape(FEATURE_COUNT, -1),
         np.array(network.output_weights, np.float32),
     )
-    sum_shares = inputs.totals / np.maximum(inputs.totals.sum(1, keepdims=True), 1)
-    return np.maximum((1 - SUM_SHARE) * _compute_softmax(_run_layers(layers, inputs)[0]), SUM_SHARE * sum_shares)
+    scores, depth = SUM_SHARE * inputs.totals / np.maximum(inputs.totals.sum(1, keepdims=True), 1), network.depth
+    logits, _ = _run_layers(layers, FusionInputs(inputs.features[:, :depth], inputs.totals[:, :depth], inputs.contexts))
+    scores[:, :depth] = np.maximum((1 - SUM_SHARE) * _compute_softmax(logits), scores[:, :depth])
+    return scores
 
 
 def _compute_gradients(layers: _Layers, inputs: FusionInputs, labels: Floats) -> _Layers:

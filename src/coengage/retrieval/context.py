@@ -81,6 +81,7 @@ class Fusion(Struct):
 
     sample_share: float
     protects_new_items: bool
+    depth: int
     context_weights: Array[Float32]
     hidden_weights: Array[Float32]
     output_weights: Array[Float32]
@@ -94,6 +95,7 @@ class Fusion(Struct):
     positions: Array[Int32]
     totals: Array[Int32]
     candidate_count: int
+    rescored_count: int  # The first candidates, which have features.
 
 
 class SimilarItemMemory(Struct):

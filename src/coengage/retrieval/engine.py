@@ -14,7 +14,6 @@ from coengage.index.tables import LOOKUP_BLOCK_LENGTH, Lookup
 from coengage.jit.memory import allocate_array
 from coengage.jit.types import Array, Bytes, Float32, Int32, UInt8, UInt32
 from coengage.live.counters import SCALE_COUNT
-from coengage.model.fusion import FusionInputs
 from coengage.retrieval.attributes.conditions import create_conditions
 from coengage.retrieval.attributes.names import check_attribute_names
 from coengage.retrieval.batch_ranking import rank_requests
@@ -33,7 +32,7 @@ from coengage.retrieval.result_messages import read_results, write_results
 from coengage.retrieval.routing import Router, pack_requests, route_requests
 from coengage.retrieval.scoring.accumulator import create_accumulator
 from coengage.retrieval.scoring.filters import create_head_bitmap
-from coengage.retrieval.scoring.fusion import create_fusion, take_fusion_inputs
+from coengage.retrieval.scoring.fusion import create_fusion
 from coengage.retrieval.scoring.head_limit import create_head_queue
 from coengage.retrieval.scoring.selection import SOURCE_BIT_COUNT
 from coengage.retrieval.seeds import (
@@ -145,10 +144,6 @@ class Engine:
         shares = np.divide(ranking.trending_shares, sum(ranking.trending_shares))
         self._context.trending_shares, self._context.fusion = Array(float, shares), create_fusion(ranking.fusion)
         self.expire_trending()
-
-    def take_fusion_inputs(self) -> tuple[NDArray[np.uint32], FusionInputs] | None:
-        """Return the candidates and the network's inputs if a request was rescored since the last call."""
-        return take_fusion_inputs(self._context.fusion)
 
     def set_scenario_counts(self, counts: Array[int], names: Iterable[str]) -> None:
         """Count the requests that this engine ranks in `counts`: a row for no scenario, and one for each of `names`."""

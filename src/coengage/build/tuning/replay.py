@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from coengage.build.executor import Store
 from coengage.build.executors.local_executor import LocalExecutor, LocalStore
@@ -22,14 +23,13 @@ from coengage.build.tuning.source_weights import TARGET_COUNT, choose_live_param
 from coengage.build.tuning.trials import get_thread_count
 from coengage.config import Config
 from coengage.config.build import BuildConfig
-from coengage.config.fusion import FusionNetwork
+from coengage.config.fusion import CANDIDATE_COUNT, FusionNetwork
 from coengage.config.ranking import RankingConfig
 from coengage.core.manifest import Manifest
 from coengage.events.replay_log import Indexes, ReplayLog, create_replay_log
 from coengage.index.validation import validate_shard
-from coengage.model.fusion import compute_scores, fit_network
+from coengage.model.fusion import FusionInputs, compute_scores, fit_network
 from coengage.retrieval.replay import Replay, Variant
-from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 
 _REPLAYED_SHARE = 0.2
 _MAX_REPLAYED_EVENTS = 80_000
@@ -40,8 +40,9 @@ _BYTES_PER_QUERY = 40_000  # Twice the peak of its candidates, which leaves room
 _NEW_USER_SHARE = 0.1  # Of the network's queries, at most.
 _MIN_QUERY_COUNT = 500
 _TRAINING_SHARE = 0.75
-# In log recall. The network must earn the CPU time that it adds to every response.
-_MIN_NETWORK_GAIN = 0.005
+# In log recall, at the full depth. The network must earn the CPU time that it adds to every response.
+_NETWORK_COST = 0.005
+_NETWORK_DEPTHS = 64, 128, CANDIDATE_COUNT
 _MIN_NEW_ITEM_SHARE = 0.05  # Of the targets, for the network to learn how good items newer than the version are.
 _SAMPLE_TRENDING_EXPONENT = 0.25  # Of the users' share. Sampling harms the graph more than the trending list.
 _FUSION_WEIGHTS = {"item_queue_weight", "cluster_weight", "pool_weight", "trending_weight", "popular_weight"}
@@ -80,6 +81,16 @@ def _build_version(inputs: ReplayInputs, log: ReplayLog, cut: int, directory: Pa
     return Replay(log, cut, manifest, directory, config.serving.pool_window)
 
 
+def choose_network_depth(network: FusionNetwork, inputs: FusionInputs, labels: NDArray[np.float32]) -> int | None:
+    """Return the depth whose gain in recall most exceeds its cost, or None if no gain reaches _NETWORK_COST."""
+    gains = {}
+    for depth in _NETWORK_DEPTHS:
+        order = np.argsort(-compute_scores(network.model_copy(update={"depth": depth}), inputs), axis=1, kind="stable")
+        gains[depth] = score_labels(np.take_along_axis(labels, order, axis=1)) - score_labels(labels)
+    best_depth = max(gains, key=lambda depth: gains[depth] - _NETWORK_COST * depth / CANDIDATE_COUNT)
+    return best_depth if max(gains.values()) > _NETWORK_COST else None
+
+
 def _fit_validated_network(replay: Replay, rows: Indexes, ranking: RankingConfig) -> FusionNetwork | None:
     """Return a network for all queries, if one for the earlier queries beats the weighted sum on the later ones."""
     variant = Variant(ranking.model_copy(update={"fusion": FusionNetwork()}))
@@ -92,13 +103,11 @@ def _fit_validated_network(replay: Replay, rows: Indexes, ranking: RankingConfig
     with ThreadPoolExecutor(1) as pool:
         final_network = pool.submit(fit_network, inputs, labels)
         network = fit_network(inputs.select_queries(slice(training_count)), labels[:training_count])
-    later_inputs, later_labels = inputs.select_queries(slice(training_count, None)), labels[training_count:]
-    order = np.argsort(-compute_scores(network, later_inputs), axis=1, kind="stable")
-    gain = score_labels(np.take_along_axis(later_labels, order, axis=1)) - score_labels(later_labels)
-    if gain <= _MIN_NETWORK_GAIN:
+    depth = choose_network_depth(network, inputs.select_queries(slice(training_count, None)), labels[training_count:])
+    if depth is None:
         return None
     protects_new_items = bool(labels[result.is_new_item].sum() < _MIN_NEW_ITEM_SHARE * labels.sum())
-    return final_network.result().model_copy(update={"protects_new_items": protects_new_items})
+    return final_network.result().model_copy(update={"protects_new_items": protects_new_items, "depth": depth})
 
 
 def _estimate_count_ratio(log: ReplayLog, user_share: float) -> float:

@@ -6,12 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.build.tuning.trials import CUTOFF_WEIGHTS
+from coengage.config.fusion import CANDIDATE_COUNT
 from coengage.config.ranking import RankingConfig
 from coengage.events.replay_log import NO_ITEM, Indexes
 from coengage.live.counters import SCALE_COUNT
 from coengage.retrieval.replay import Replay, Variant
 from coengage.retrieval.requests import FALLBACK, U2I2I, U2U2I
-from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 
 TARGET_COUNT = 5
 _DOMINANT_WEIGHT = 1e6

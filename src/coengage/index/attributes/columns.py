@@ -9,8 +9,9 @@ from coengage.core.array_file import Arrays
 from coengage.index.attributes.cells import SINGLE_CELL, UNKNOWN_CELL, read_code
 from coengage.index.encoded_ids import COPY_SIZE, are_ids_equal, decode_ids
 from coengage.index.formats import NO_INDEX
-from coengage.jit.arrays import as_bytes, as_uint32, fill_array
-from coengage.jit.intrinsics import compile_helper, compile_inline, is_likely
+from coengage.jit.arrays import as_bytes, as_uint32, fill_array, get_array_address
+from coengage.jit.intrinsics import compile_helper, compile_inline, is_likely, load_i64, prefetch
+from coengage.jit.stack import STACK_ARRAY_LENGTH, allocate_stack_array
 from coengage.jit.types import Array, Bytes, Int32, Struct, UInt8, UInt32
 from coengage.jit.vectors import LANE_COUNT, fill_lanes, load_vector, replace_lanes, store_vector
 
@@ -141,17 +142,29 @@ def read_built_cell(column: Column, key: int) -> int:
     return code - 1 + (SINGLE_CELL if code <= column.value_count else UNKNOWN_CELL - column.value_count)
 
 
+@compile_inline
+def _read_codes(column: Column, keys: Array[UInt32], codes: Array[UInt32]) -> None:
+    """The shorter a loop is, the more of its cache misses overlap. A location is a bit's address, above a width."""
+    parts, routes, route_shift, locations = column.cell_parts, column.routes, column.route_shift, allocate_stack_array()
+    for row in range(len(keys)):
+        part = _find_cell_part(parts, routes, route_shift, keys[row])
+        bit_address = 8 * get_array_address(part.codes) + (keys[row] - part.first_key) * part.width
+        locations[row] = bit_address << 6 | part.width
+    for row in range(len(keys)):
+        prefetch(locations[row] >> 9)
+    for row in range(len(keys)):
+        codes[row] = load_i64(locations[row] >> 9) >> (locations[row] >> 6 & 7) & (1 << (locations[row] & 63)) - 1
+
+
 @compile_helper
 def read_built_cells(column: Column, keys: Array[UInt32], cells: Array[UInt32]) -> None:
     """Like `read_built_cell`, in loops whose cache misses overlap. Up to LANE_COUNT further cells are overwritten."""
-    parts, routes, route_shift, value_count = column.cell_parts, column.routes, column.route_shift, column.value_count
-    if len(parts) == 1:
+    value_count = column.value_count
+    if len(column.cell_parts) == 1:
         fill_array(as_bytes(cells[: len(keys)]), 0)
         return
-    for row in range(len(keys)):
-        key = keys[row]
-        part = _find_cell_part(parts, routes, route_shift, key)
-        cells[row] = read_code(part.codes, part.width, key - part.first_key)
+    for start in range(0, len(keys), STACK_ARRAY_LENGTH):
+        _read_codes(column, keys[start:][:STACK_ARRAY_LENGTH], cells[start:])
     for row in range(0, 0 if column.has_masks else len(keys), LANE_COUNT):
         codes = load_vector(cells, row)
         offsets = replace_lanes(fill_lanes(SINGLE_CELL - 1), codes >= value_count + 1, UNKNOWN_CELL - value_count - 1)

@@ -33,6 +33,7 @@ class Conditions(Struct):
     required: ValueSet  # An item needs one of these values for each of their attributes.
     rejected: ValueSet  # The excluded values, and those that have reached their limit.
     first_attributes: int  # A bit for each attribute that is likely to remove the most entries.
+    rejected_shares: Array[float]  # By attribute, in the latest scan of popular items. They only order the work.
     matches_nothing: bool
     unknown_excluded_count: int  # The terms of `exclude_filter` that no item has had.
     limited_attributes: int
@@ -59,6 +60,7 @@ def create_conditions(attributes: Attributes) -> Conditions:
         required=_create_value_set(2 * MAX_TERM_COUNT),
         rejected=_create_value_set(2 * MAX_TERM_COUNT + _MAX_COUNTED_CODES),
         limits=allocate_array(int, ATTRIBUTE_CAPACITY),
+        rejected_shares=allocate_array(float, ATTRIBUTE_CAPACITY),
         result_counts=allocate_array(UInt16, _CODE_COUNT),
         counted_codes=allocate_array(UInt32, _MAX_COUNTED_CODES),
         encoded_term=allocate_array(UInt8, ID_HEADER_SIZE + MAX_TERM_BYTES + COPY_SIZE),

@@ -12,20 +12,17 @@ from coengage.jit.arrays import order_memory, prefetch_element
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.lane_compression import store_lanes
 from coengage.jit.lane_gather import gather_lanes
+from coengage.jit.lane_loads import permute_lanes
 from coengage.jit.types import Array, Int32, UInt32
-from coengage.jit.vectors import LANE_COUNT, count_lanes, fill_lanes, find_first_lane, load_vector, replace_lanes
-from coengage.live.items import LiveItems, is_bit_set
+from coengage.jit.vectors import LANE_COUNT, count_lanes, find_first_lane, load_vector
 from coengage.retrieval.attributes.conditions import (
     Conditions,
-    ValueSet,
     add_code,
     contains_code,
     get_bitmap,
     get_filtered_attributes,
 )
-from coengage.retrieval.attributes.popular_items import get_popular_words
 from coengage.retrieval.attributes.store import (
-    PLANE_COUNT,
     get_set,
     get_value_code,
     list_values,
@@ -34,20 +31,16 @@ from coengage.retrieval.attributes.store import (
     select_first_lanes,
 )
 
-_MAX_COMPARED_WORDS = 8  # Selecting among more takes longer than a gather.
-
 
 @compile_inline
-def _find_inline_values(values: ValueSet, attribute: int, cells: Any, lanes: int) -> int:
-    """Return those `lanes` of the vector `cells` whose mask or single value is among `values`."""
-    bitmap, word_count = get_bitmap(values, attribute), values.word_counts[attribute]
-    indexes, single_lanes = (cells & (MAX_DISTINCT_VALUES - 1)) >> 5, lanes & (cells <= UNKNOWN_CELL - 1)
-    if word_count > _MAX_COMPARED_WORDS:
+def find_inline_values(bitmap: Array[UInt32], word_count: int, cells: Any, lanes: int) -> int:
+    """Return those `lanes` of the vector `cells` whose mask or single value is in an attribute's `bitmap`."""
+    indexes = (cells & (MAX_DISTINCT_VALUES - 1)) >> 5
+    single_lanes = lanes & (cells <= UNKNOWN_CELL - 1) & (indexes <= word_count - 1)
+    if word_count > LANE_COUNT:
         words = gather_lanes(bitmap, 0, indexes, single_lanes)
     else:
-        words = fill_lanes(0)
-        for index in range(word_count):
-            words = replace_lanes(words, indexes == index, bitmap[index])
+        words = permute_lanes(load_vector(bitmap, 0), indexes)
     mask_lanes = lanes & (cells >= 0)  # As signed integers, only masks are positive.
     return mask_lanes & (cells & bitmap[0] != 0) | single_lanes & ((words >> (cells & 31)) & 1 != 0)
 
@@ -87,10 +80,11 @@ def _match_cells(conditions: Conditions, attribute: int, keys: Array[UInt32], ce
     vector = load_vector(cells, 0)
     set_lanes = _find_set_lanes(vector, lanes)
     lanes &= ~set_lanes & (vector != UNKNOWN_CELL)
-    if conditions.required.attributes >> attribute & 1:
-        lanes = _find_inline_values(conditions.required, attribute, vector, lanes)
-    if conditions.rejected.attributes >> attribute & 1:
-        lanes &= ~_find_inline_values(conditions.rejected, attribute, vector, lanes)
+    required, rejected = conditions.required, conditions.rejected
+    if required.attributes >> attribute & 1:
+        lanes = find_inline_values(get_bitmap(required, attribute), required.word_counts[attribute], vector, lanes)
+    if rejected.attributes >> attribute & 1:
+        lanes &= ~find_inline_values(get_bitmap(rejected, attribute), rejected.word_counts[attribute], vector, lanes)
     return lanes | _match_sets(conditions, attribute, keys, cells, set_lanes) if set_lanes != 0 else lanes
 
 
@@ -160,30 +154,6 @@ def filter_entries(
         count += _matches_one_state(conditions, keys[count:])
         prefix_count = count if row < prefix_length else prefix_count
     return count, prefix_count
-
-
-@compile_helper
-def copy_popular_candidates(conditions: Conditions, items: LiveItems, start: int, end: int, keys: Array[UInt32]) -> int:
-    """Write the popular items from rank `start` to `end`, less most mismatches, and return their number."""
-    attributes, required, rejected, count = conditions.attributes, conditions.required, conditions.rejected, 0
-    for block in range(start, end, LANE_COUNT):
-        lanes, remaining_attributes = select_first_lanes(end - block), get_filtered_attributes(conditions)
-        while remaining_attributes != 0 and lanes != 0:
-            attribute = find_first_lane(remaining_attributes)
-            cells = load_vector(get_popular_words(attributes, attribute, 0), block)
-            order_memory()
-            if (required.attributes & ~attributes.totals.set_attributes) >> attribute & 1:
-                lanes = _find_inline_values(required, attribute, cells, lanes)
-            lanes &= (cells != UNKNOWN_CELL) & ~_find_inline_values(rejected, attribute, cells, lanes)
-            has_sets = attributes.totals.set_attributes >> attribute & 1
-            for plane in range(1, min(rejected.word_counts[attribute], PLANE_COUNT) if has_sets else 0):
-                words = load_vector(get_popular_words(attributes, attribute, plane), block)
-                lanes &= words & get_bitmap(rejected, attribute)[plane] == 0
-            remaining_attributes &= remaining_attributes - 1
-        while lanes != 0:
-            keys[count], lanes = attributes.popular_items[block + find_first_lane(lanes)], lanes & (lanes - 1)
-            count += items.totals.blocked_count == 0 or not is_bit_set(items.blocked, keys[count])
-    return count
 
 
 @compile_helper

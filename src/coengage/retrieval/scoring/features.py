@@ -6,7 +6,7 @@ of its decayed counts, of its number of users and of its age.
 
 import math
 
-from coengage.config.fusion import FEATURE_COUNT
+from coengage.config.fusion import CANDIDATE_COUNT, FEATURE_COUNT
 from coengage.jit.arrays import copy_elements
 from coengage.jit.float_lanes import OCTAVE, ONE_BITS, convert_to_floats, fill_floats, multiply_add, zero_negative_lanes
 from coengage.jit.intrinsics import compile_helper, compile_inline
@@ -24,7 +24,6 @@ from coengage.retrieval.context import Context, Fusion, RequestState
 from coengage.retrieval.scoring.selection import TOTAL_SCORE, get_result_position
 from coengage.retrieval.sources.table import SOURCES
 
-CANDIDATE_COUNT = 256
 FIRST_ROW = LANE_COUNT  # Row 0 of a column receives the entries of items that are not candidates.
 COLUMN_LENGTH = FIRST_ROW + CANDIDATE_COUNT
 SOURCE_COUNT = len(SOURCES)
@@ -46,7 +45,7 @@ def get_column(fusion: Fusion, feature: int) -> Array[Int32]:
 @compile_helper
 def _split_sums(context: Context, request: RequestState) -> None:
     """Divide each candidate's sum by source. The first source has most of the repeats, and gets the remainder."""
-    accumulator, fusion, count = context.accumulator, context.fusion, context.fusion.candidate_count
+    accumulator, fusion, count = context.accumulator, context.fusion, context.fusion.rescored_count
     positions, rows, repeats = fusion.positions, fusion.rows, accumulator.repeats
     totals, first_values, remainders = get_column(fusion, TOTAL), get_column(fusion, FIRST_SEED), get_column(fusion, 0)
     values = accumulator.values
@@ -79,9 +78,11 @@ def _read_candidates(context: Context, now: int) -> None:
     An item without a counter has no users, no counts and the highest age.
     """
     fusion, counters, accumulator = context.fusion, context.live.counters, context.accumulator
-    columns, keys, count = get_column(fusion, 0), fusion.keys, fusion.candidate_count
+    columns, keys, count = get_column(fusion, 0), fusion.keys, fusion.rescored_count
     for row in range(min(_PREFETCH_DISTANCE, count)):
         prefetch_counter(counters, keys[row])
+    for row in range(count, fusion.candidate_count):
+        fusion.totals[row] = accumulator.scores[get_result_position(accumulator, row)]
     for row in range(count):
         prefetch_counter(counters, keys[min(row + _PREFETCH_DISTANCE, count - 1)])
         fusion.positions[row] = position = get_result_position(accumulator, row)
@@ -99,7 +100,7 @@ def _read_candidates(context: Context, now: int) -> None:
 def _convert_to_logarithms(fusion: Fusion, feature: int, scale: Float32) -> None:
     """Replace each integer with the float `log2(1 + scale * integer)`."""
     column = get_column(fusion, feature)
-    for block in range(0, fusion.candidate_count, LANE_COUNT):
+    for block in range(0, fusion.rescored_count, LANE_COUNT):
         values = convert_to_floats(zero_negative_lanes(load_vector(column, block)))
         logarithms = convert_to_floats(multiply_add(values, scale, fill_floats(1.0)) - ONE_BITS)
         store_vector(column, block, multiply_add(logarithms, 1 / OCTAVE, fill_floats(0.0)))
@@ -122,7 +123,7 @@ def write_features(context: Context, request: RequestState) -> None:
     for scale in range(SCALE_COUNT):
         column = get_column(fusion, FIRST_COUNT + scale)
         min_value = encode_count(counters, scale, now_ms // 1000, min_octaves)
-        for block in range(0, fusion.candidate_count, LANE_COUNT):
+        for block in range(0, fusion.rescored_count, LANE_COUNT):
             values = convert_to_floats(zero_negative_lanes(load_vector(column, block) - min_value))
             store_vector(column, block, multiply_add(values, 1 / LOG_UNIT, fill_floats(0.0)))
 

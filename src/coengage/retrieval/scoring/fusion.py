@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from coengage.config.fusion import CONTEXT_COUNT, FEATURE_COUNT, HIDDEN_COUNT, SUM_SHARE, FusionNetwork
-from coengage.jit.arrays import copy_elements
+from coengage.config.fusion import CANDIDATE_COUNT, CONTEXT_COUNT, FEATURE_COUNT, HIDDEN_COUNT, SUM_SHARE, FusionNetwork
+from coengage.jit.arrays import as_bytes, copy_elements, fill_array
 from coengage.jit.float_lanes import (
     OCTAVE,
     ONE_BITS,
@@ -38,7 +38,7 @@ from coengage.model.fusion import FusionInputs
 from coengage.retrieval.context import Context, Fusion, RequestState
 from coengage.retrieval.requests import ALL_SOURCES
 from coengage.retrieval.scoring.accumulator import POSITION_COUNT, normalize_values, reset_accumulator, stage_keys
-from coengage.retrieval.scoring.features import CANDIDATE_COUNT, COLUMN_LENGTH, FIRST_ROW, get_column, write_features
+from coengage.retrieval.scoring.features import COLUMN_LENGTH, FIRST_ROW, get_column, write_features
 from coengage.retrieval.scoring.filters import select_filtered
 from coengage.retrieval.scoring.selection import TOTAL_SCORE, select_results
 
@@ -56,6 +56,7 @@ def create_fusion(network: FusionNetwork | None) -> Fusion:
     return Fusion(
         sample_share=network.sample_share,
         protects_new_items=network.protects_new_items,
+        depth=network.depth,
         context_weights=Array.convert(Float32, network.context_weights),
         hidden_weights=Array.convert(Float32, network.hidden_weights),
         output_weights=Array.convert(Float32, network.output_weights),
@@ -66,17 +67,6 @@ def create_fusion(network: FusionNetwork | None) -> Fusion:
         keys=allocate_array(UInt32, CANDIDATE_COUNT),
         **{name: allocate_array(Int32, CANDIDATE_COUNT) for name in ("values", "positions", "totals")},
     )
-
-
-def take_fusion_inputs(fusion: Fusion) -> tuple[NDArray[np.uint32], FusionInputs] | None:
-    """Return the candidates and the inputs of the last rescored request, or None if they were taken already."""
-    count, fusion.candidate_count = fusion.candidate_count, 0
-    if count == 0:
-        return None
-    is_candidate = np.arange(CANDIDATE_COUNT) < count
-    features = fusion.features.values.reshape(FEATURE_COUNT, COLUMN_LENGTH)[:, FIRST_ROW:] * is_candidate
-    totals, contexts = fusion.totals.values * is_candidate, fusion.contexts.values.copy()
-    return fusion.keys.values[:count].copy(), FusionInputs(features.view(np.float32).T.copy(), totals, contexts)
 
 
 def create_fusion_inputs(query_count: int) -> FusionInputs:
@@ -130,7 +120,7 @@ def _compute_logits(fusion: Fusion, block: int) -> Any:
     outputs = convert_to_integers(multiply_add(outputs, _LOGIT_UNIT, fill_floats(_MAX_OUTPUT)))
     outputs, totals = limit_lanes(zero_negative_lanes(outputs), 2 * _MAX_OUTPUT), load_vector(fusion.totals, block)
     logits = outputs + (convert_to_floats(totals) >> _OCTAVE_SHIFT)
-    return replace_lanes(logits, (totals == 0) | (number_lanes(block) >= fusion.candidate_count), 0)
+    return replace_lanes(logits, (totals == 0) | (number_lanes(block) >= fusion.rescored_count), 0)
 
 
 @compile_helper
@@ -142,12 +132,13 @@ def _write_exponentials(fusion: Fusion, values: Array[Int32]) -> None:
             weight += fusion.contexts[row] * fusion.context_weights[_REQUEST_WEIGHT_COUNT * row + index]
         fusion.request_weights[index] = weight
     maxima = fill_lanes(0)
-    for block in range(0, fusion.candidate_count, LANE_COUNT):
+    fill_array(as_bytes(values[: fusion.candidate_count]), 0)
+    for block in range(0, fusion.rescored_count, LANE_COUNT):
         logits = _compute_logits(fusion, block)
         store_vector(values, block, logits)
         maxima = order_vectors(maxima, logits)[0]
     offset = (ONE_BITS >> _OCTAVE_SHIFT) - max(find_maximum(maxima), ONE_BITS >> _OCTAVE_SHIFT)
-    for block in range(0, fusion.candidate_count, LANE_COUNT):
+    for block in range(0, fusion.rescored_count, LANE_COUNT):
         exponentials = zero_negative_lanes(load_vector(values, block) + offset) * (1 << _OCTAVE_SHIFT)
         store_vector(values, block, convert_to_integers(multiply_add(exponentials, _MAX_VALUE, fill_floats(0.0))))
 
@@ -168,6 +159,7 @@ def select_rescored(context: Context, request: RequestState, max_count: int) -> 
     """Write up to `max_count` first results of the request, and return their number."""
     accumulator, fusion = context.accumulator, context.fusion
     fusion.candidate_count = count = select_filtered(context, CANDIDATE_COUNT, fusion.keys, fusion.values)
+    fusion.rescored_count = min(count, fusion.depth)
     write_features(context, request)
     reset_accumulator(accumulator)
     stage_keys(accumulator, fusion.keys[:count])

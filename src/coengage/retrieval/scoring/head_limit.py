@@ -1,5 +1,6 @@
 """`ranking.head_limit`: a head item waits until the quota of its rank admits it, or no other candidate remains."""
 
+from coengage.config.fusion import CANDIDATE_COUNT
 from coengage.jit.arrays import copy_elements
 from coengage.jit.intrinsics import compile_helper
 from coengage.jit.memory import allocate_array
@@ -8,7 +9,6 @@ from coengage.live.items import LiveItems, is_bit_set, set_bit
 from coengage.retrieval.attributes.matching import admit_item
 from coengage.retrieval.context import Context, HeadQueue, RequestState
 from coengage.retrieval.requests import ALL_SOURCES
-from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 from coengage.retrieval.scoring.filters import MAX_HEAD_ITEM_COUNT, get_head_quota
 
 

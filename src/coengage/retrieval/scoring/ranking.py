@@ -5,6 +5,7 @@ of deeper reads, and the fallback's fill. No tier depends on `count`, so a respo
 larger count.
 """
 
+from coengage.config.fusion import CANDIDATE_COUNT
 from coengage.index.attributes.columns import MAX_MEMBER_COUNT
 from coengage.index.histories import get_seen_items
 from coengage.jit.arrays import as_bytes, fill_array
@@ -14,7 +15,8 @@ from coengage.live.items import is_bit_set
 from coengage.live.ring import NO_POSITION, is_retained
 from coengage.live.user_events import MAX_BLOCK_COUNT, read_block
 from coengage.retrieval.attributes.conditions import are_conditions_current, get_filtered_attributes, resolve_conditions
-from coengage.retrieval.attributes.matching import admit_entries, copy_popular_candidates
+from coengage.retrieval.attributes.matching import admit_entries
+from coengage.retrieval.attributes.popular_scan import copy_popular_candidates
 from coengage.retrieval.completeness import lacks_records
 from coengage.retrieval.context import MAX_EXCLUSIONS, Context, RequestState
 from coengage.retrieval.feedback import forget_feedback, remove_unstaged_keys, stage_feedback
@@ -28,7 +30,6 @@ from coengage.retrieval.scoring.accumulator import (
     stage_keys,
     sum_entries,
 )
-from coengage.retrieval.scoring.features import CANDIDATE_COUNT
 from coengage.retrieval.scoring.filters import remove_limited_candidates, remove_mismatches, select_filtered
 from coengage.retrieval.scoring.fusion import is_rescored, select_rescored
 from coengage.retrieval.scoring.head_limit import append_queued_items, append_within_head_limit, clear_head_queue

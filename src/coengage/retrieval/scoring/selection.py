@@ -69,8 +69,10 @@ def _select_positions(accumulator: Accumulator, count: int) -> int:
         accumulator.end,
     )
     store_vector(scores, end, fill_lanes(-1))
-    threshold = _find_threshold(scores, end, count, count + _MAX_SURPLUS, accumulator.threshold)
-    accumulator.threshold, selected_count = (7 * accumulator.threshold + threshold) >> 3, 0
+    threshold = selected_count = 0
+    if end - 1 > count + _MAX_SURPLUS:
+        threshold = _find_threshold(scores, end, count, count + _MAX_SURPLUS, accumulator.threshold)
+        accumulator.threshold = (7 * accumulator.threshold + threshold) >> 3
     for block in range(0, end, LANE_COUNT):
         block_scores = load_vector(scores, block)
         lanes = block_scores >= threshold << SCORE_SHIFT
@@ -81,7 +83,7 @@ def _select_positions(accumulator: Accumulator, count: int) -> int:
     if selected_count <= min(count + _MAX_SURPLUS, sorted_length):
         return selected_count
     store_vector(best_scores, selected_count, fill_lanes(-1))
-    guess = threshold * selected_count // count
+    guess = max(threshold, 1) * selected_count // count
     threshold = _find_threshold(best_scores, selected_count, count, count, guess)
     if _count_at_least(best_scores, selected_count, threshold) == count:  # No tie at the cutoff.
         kept_count = 0

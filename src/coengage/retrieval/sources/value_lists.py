@@ -120,15 +120,18 @@ def _stage_candidates(context: Context, code: int) -> None:
 def _score_candidates(context: Context) -> None:
     accumulator, attributes, counters = context.accumulator, context.live.attributes, context.live.counters
     keys, scores, counts, end = accumulator.keys, accumulator.scores, _as_floats(accumulator.values), accumulator.end
+    for position in range(1, min(end, 1 + _PREFETCH_DISTANCE)):
+        prefetch_popular_rank(attributes, keys[position])
+        prefetch_counter(counters, keys[position])
     for position in range(1, end):
-        prefetch_popular_rank(attributes, keys[position + _PREFETCH_DISTANCE])
+        prefetch_popular_rank(attributes, keys[min(position + _PREFETCH_DISTANCE, end - 1)])
         counts[position] = _POPULAR_COUNT / (1 + get_popular_rank(attributes, keys[position]))
     units = accumulator.sort_keys
     for scale in range(SCALE_COUNT):
         units[scale] = encode_count(counters, scale, counters.clock.now_ms // 1000, 0)
     for block in range(0, end, LANE_COUNT):
-        for lane in range(LANE_COUNT):
-            prefetch_counter(counters, keys[block + _PREFETCH_DISTANCE + lane])
+        for position in range(block + _PREFETCH_DISTANCE, min(block + _PREFETCH_DISTANCE + LANE_COUNT, end)):
+            prefetch_counter(counters, keys[position])
         lanes, sums = (
             select_first_lanes(end - block) & (load_vector(scores, block) >= 0),
             load_vector(accumulator.values, block),
