@@ -153,6 +153,7 @@ and link its successor from its first paragraph.
 
 - [Running in containers](decisions/operations/containers.md)
 - [Undocumented interfaces of dependencies](decisions/operations/dependencies.md)
+- [Followers and their promotion](decisions/operations/followers.md)
 - [Authenticating internal ports](decisions/operations/peer-authentication.md)
 - [A status that tells the truth](decisions/operations/status.md)
 

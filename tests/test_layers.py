@@ -26,17 +26,18 @@ ALLOWED_IMPORTS = {
     "etcd": NETWORK | {"migrations"},
     "log": NETWORK | {"events", "migrations"},
     "publication": NETWORK | {"migrations.manifests"},
+    "follow": NETWORK | {"client.connection", "client.failover", "events", "log", "migrations", "publication"},
     "build": ALGORITHMS | NETWORK | {"publication"},
     "roles.storage": NETWORK | {"events", "log", "migrations", "publication"},
     "roles.worker": NETWORK | {"build", "log"},
-    "roles.controller": NETWORK | {"build", "events", "log", "publication"},
-    "roles.server": NETWORK | {"events", "index", "live", "log", "publication", "retrieval"},
+    "roles.controller": NETWORK | {"build", "events", "follow", "log", "publication"},
+    "roles.server": NETWORK | {"events", "follow", "index", "live", "log", "publication", "retrieval"},
     "client": {"core", "events"},
     "kafka": {"client", "core", "events"},
     "evaluation": ALGORITHMS | {"build", "recommender"},
     "cli": ALGORITHMS
     | NETWORK
-    | {"build", "client", "evaluation", "kafka", "log", "migrations", "publication", "recommender", "roles"},
+    | {"build", "client", "evaluation", "follow", "kafka", "log", "migrations", "publication", "recommender", "roles"},
 }
 # The sibling subpackages that each subpackage may import.
 ALLOWED_SIBLINGS = {

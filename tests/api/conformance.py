@@ -16,6 +16,7 @@ _UNREACHED_DETAILS = {
     "POST /v1/held-graph/discard": "no graph is held back",
     "GET /v1/export/files/{name}": "has this file",
     "POST /v1/recover": "Conflict",
+    "POST /v1/promote": "is no follower",
     "POST /v1/imports": "import into log.archive",
     "GET /v1/imports": "no import has this import_id",
     "POST /v1/imports/cancel": "no import has this import_id",

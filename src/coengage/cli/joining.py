@@ -52,6 +52,7 @@ from coengage.etcd.cluster_record import (
     get_storage_list,
 )
 from coengage.etcd.membership import group_by_setting, read_members
+from coengage.follow.state import encode_new_follower
 from coengage.log.format.segment import MERGED_DIRECTORY
 from coengage.log.metadata.catalog import SEGMENTS_PREFIX
 from coengage.log.metadata.storage_set import follow_storage_set, get_saved_set_path, load_storage_set
@@ -256,7 +257,7 @@ async def _wait_for_record(etcd: EtcdClient, config: Config, proposed_origin: st
                 if item:
                     await upgrade_cluster(etcd, record, item.mod_revision)
                 else:
-                    await propose_cluster(etcd, config, proposed_origin)
+                    await propose_cluster(etcd, config, proposed_origin, encode_new_follower(config))
         await asyncio.sleep(_RETRY_INTERVAL)
 
 

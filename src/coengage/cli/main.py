@@ -37,6 +37,7 @@ COMMANDS = {
     "export": ("export", "Write edges, records, embeddings and codes as Parquet."),
     "backup": ("backup", "Copy the event log to a directory or S3."),
     "restore": ("restore", "Load a backup into a new cluster."),
+    "promote": ("promote", "Make a follower the primary."),
     "storage": ("storage", "Add, remove or replace a storage node."),
     "recover": ("recover", "Give up a storage node that the cluster waits for."),
     "declare": ("declare", "Declare that a data directory was moved or copied."),

@@ -66,6 +66,9 @@ def print_status(status: dict[str, Any]) -> None:
     click.echo(f"Build: {build['state']}{progress}")
     if failure := build["last_error"]:
         click.echo(f"The last build failed in stage {failure['stage']}: {format_cell(failure['cause'])}")
+    if (follow := status["site"]["follow"]) and status["site"]["role"] == "follower":
+        lag = "not yet current" if follow["lag_seconds"] is None else f"{follow['lag_seconds']:.1f} s behind"
+        click.echo(f"Follower: {lag}, with all writes up to the primary's offset {follow['primary_offset']}")
     if status["log"]:
         print_log_status(status["log"])
     click.echo()

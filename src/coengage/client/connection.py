@@ -18,7 +18,7 @@ from coengage.client.threads import run_in_thread
 from coengage.client.upload_progress import UploadProgress
 from coengage.core.errors import InvalidInputError, describe_option
 from coengage.core.replica_choice import Replica
-from coengage.core.write_ids import CALL_TIME_HEADER, WRITE_ID_HEADER
+from coengage.core.write_ids import CALL_TIME_HEADER, ROLE_HEADER, WRITE_ID_HEADER
 
 DEFAULT_PORTS = {"http": 80, "https": 443}
 MAX_CONNECTIONS = 200
@@ -27,6 +27,7 @@ CONNECT_INTERVAL_SECONDS = 0.008
 MIN_AVOID_SECONDS = 0.02
 MAX_AVOID_SECONDS = 1.0
 DEGRADED_AVOID_SECONDS = 0.5
+STANDBY_AVOID_SECONDS = 60.0
 
 
 class Request(NamedTuple):
@@ -226,12 +227,16 @@ class Endpoint(Replica):
         self.received_at = 0.0
         self.avoided_until = 0.0  # Nonzero from a failure until the next success.
         self.is_down = False  # Whether that failure was an outage rather than overload.
+        self.is_standby = False  # Whether its last refusal said that its cluster is not the primary.
+        self.requires_primary = False
         self.degraded_until = 0.0
         self._avoid_seconds = MIN_AVOID_SECONDS
 
     def send(self, request: Request) -> asyncio.Future[Response]:
         """Start `request`. The future fails with OSError, and cancelling it closes the connection."""
         head = f"{request.method} {self._path_prefix}{request.target} HTTP/1.1\r\n{self._headers}"
+        if self.requires_primary:
+            head += f"{ROLE_HEADER}: primary\r\n"
         if request.write_id:
             head += f"{WRITE_ID_HEADER}: {request.write_id}\r\n{CALL_TIME_HEADER}: {request.call_time_ms}\r\n"
         if request.method != "GET":
@@ -245,6 +250,9 @@ class Endpoint(Replica):
             self.avoided_until = now + self._avoid_seconds
             self._avoid_seconds = min(2 * self._avoid_seconds, MAX_AVOID_SECONDS)
 
+    def record_standby(self) -> None:
+        self.avoided_until, self.is_standby = time.monotonic() + STANDBY_AVOID_SECONDS, True
+
     def record_degradation(self, is_degraded: bool) -> None:
         self.degraded_until = time.monotonic() + DEGRADED_AVOID_SECONDS if is_degraded else 0.0
 
@@ -256,6 +264,7 @@ class Endpoint(Replica):
 
     def record_success(self) -> None:
         self.avoided_until, self._avoid_seconds, self.is_down = 0.0, MIN_AVOID_SECONDS, False
+        self.is_standby = False
 
     def close(self) -> None:
         self._pools.release_closed_loops()

@@ -19,6 +19,7 @@ from coengage.core.errors import (
     InvalidEventError,
     InvalidInputError,
     NoFileHolderError,
+    NotPrimaryError,
     OverloadError,
     PermissionDeniedError,
     UnavailableError,
@@ -68,7 +69,9 @@ def create_error(response: Response, url: str) -> CoengageError:
     except (msgspec.DecodeError, ValueError, LookupError, TypeError):
         problem, detail = {}, f"HTTP status {response.status}: {response.body[:200]!r}"
     error: CoengageError
-    if response.status in RETRYABLE_STATUSES:
+    if problem.get("type") == NotPrimaryError.problem_type:
+        error = NotPrimaryError(f"{url} is unavailable: {detail}", problem.get("successor"))
+    elif response.status in RETRYABLE_STATUSES:
         is_overloaded = response.status == 429 or problem.get("type") == OverloadError.problem_type
         error = (OverloadError if is_overloaded else UnavailableError)(f"{url} is unavailable: {detail}")
     elif response.status == AuthenticationError.status:
@@ -105,6 +108,9 @@ class EndpointPool:
         if not endpoints:
             raise InvalidInputError("endpoints must hold at least one URL")
         self._endpoints = endpoints
+        self._has_succeeded, self._failed_endpoints = False, set[Endpoint]()
+        for endpoint in endpoints:  # The list may include a follower, whose versions and log are its own.
+            endpoint.requires_primary = len(endpoints) > 1
         self._next_index = random.randrange(len(endpoints))
         self._retry_budget, self._hedge_budget = RetryBudget(), RetryBudget()
         # Excess calls wait here without timers, and without hedging against each other.
@@ -158,19 +164,22 @@ class EndpointPool:
         attempts[start_attempt(tried[0], request, is_measured=owners is not None)] = Attempt(tried[0], now)
         next_attempt_at = now + hedge_delay
         failures: list[UnavailableError] = []
-        base_deadline = deadline
+        base_deadline, half_time = deadline, (now + deadline) / 2
         try:
             while now < (deadline := extend_deadline(base_deadline, request)):
                 for future in await wait_for_attempts(list(attempts), min(next_attempt_at, deadline) - now):
                     attempt = attempts.pop(future)
                     try:
-                        return Result(get_body(future, attempt.endpoint), attempt)
+                        return Result(self._accept_response(future, attempt.endpoint), attempt)
                     except UnavailableError as error:
                         failures.append(error)
                         if not attempts and all(other in tried and not other.received_at for other in self._endpoints):
                             raise  # No server has ever answered, so the URLs are probably wrong.
                         attempt.endpoint.record_failure()
                         attempt.endpoint.is_down = not isinstance(error, OverloadError)
+                        self._failed_endpoints.add(attempt.endpoint)
+                        if isinstance(error, NotPrimaryError):
+                            attempt.endpoint.record_standby()
                         candidate_count = len(self._list_candidates(owners, tried, time.monotonic()))
                         backoff_seconds = compute_backoff(len(failures), candidate_count)
                         if self._acquire_retry(request, error):
@@ -193,6 +202,7 @@ class EndpointPool:
                 if not pending or self._acquire_hedge(
                     request, pending, is_redundant=bool(owners) and endpoint in pending
                 ):
+                    self._allow_followers(is_late=now > half_time)
                     tried.append(endpoint)
                     attempts[start_attempt(endpoint, request, is_measured=owners is not None)] = Attempt(endpoint, now)
         finally:
@@ -202,6 +212,27 @@ class EndpointPool:
         if failures:
             raise failures[-1]
         return None
+
+    def _accept_response(self, future: asyncio.Future[Response], endpoint: Endpoint) -> bytes:
+        """If a standby succeeds, its cluster has been promoted, so the other standbys are worth an attempt too."""
+        was_standby, body = endpoint.is_standby, get_body(future, endpoint)
+        self._has_succeeded = True
+        for other in self._endpoints if was_standby else ():
+            if other.is_standby:
+                other.record_success()
+        return body
+
+    def _allow_followers(self, *, is_late: bool) -> None:
+        """Stop requiring a primary if the list seems to have none.
+
+        A server that has never answered is no primary if it has failed, or if the call `is_late`.
+        """
+        if self._has_succeeded or not any(other.is_standby for other in self._endpoints):
+            return
+        candidates = [other for other in self._endpoints if not other.is_standby]
+        if not any(other.received_at or not (is_late or other in self._failed_endpoints) for other in candidates):
+            for other in self._endpoints:
+                other.requires_primary = False
 
     def _acquire_retry(self, request: Request, error: UnavailableError) -> bool:
         """Only shed reads use the budget, so that an outage or a version switch fails no call, and no write is lost."""

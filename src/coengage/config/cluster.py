@@ -74,3 +74,7 @@ class SecurityConfig(Section):
     """PEM certificate chain of the public port: beside the configuration file, else from the working directory."""
     tls_key: Path | None = None
     """PEM private key of the public port, found like `tls_certificate`."""
+    follow_api_key: str | None = Field(default=None, repr=False)
+    """An admin key of the cluster at `log.follow`."""
+    follow_ca_file: str | None = Field(default=None, pattern="^/")
+    """The absolute path of the PEM certificates to trust for `log.follow`, instead of the system's."""

@@ -92,6 +92,15 @@ class LogConfig(Section):
     """Where a storage node keeps merged segments, which are most of the log. In node.data_directory if unset."""
     archive: str | None = None
     """An s3:// URL or an absolute directory that all nodes reach. Events that versions have read move there."""
+    follow: str | None = None
+    """URLs of another cluster's servers, separated by commas. A new cluster then copies its log, and refuses writes."""
+
+    @field_validator("follow")
+    @classmethod
+    def _check_follow(cls, urls: str | None) -> str | None:
+        if urls is not None and not all(re.fullmatch(r"https?://[^@?#\s]+", url.strip()) for url in urls.split(",")):
+            raise ValueError("expected URLs such as https://host:8400, with the key in security.follow_api_key")
+        return urls
 
     @field_validator("archive")
     @classmethod

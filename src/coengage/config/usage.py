@@ -26,6 +26,7 @@ _READERS = {
     "log.commit_interval": ("server", "storage"),
     "log.merged_directory": ("storage",),
     "log.archive": _ROLES,
+    "log.follow": ("storage", "server", "controller"),
     "serving": ("server",),
     "serving.shards": ("controller", "server"),
     "serving.pool_max_lag": ("server", "storage"),
@@ -39,6 +40,8 @@ _READERS = {
     "node.machine_id": ("storage",),
     "node.etcd_path": ("storage",),
     "security": _ROLES,
+    "security.follow_api_key": ("controller",),
+    "security.follow_ca_file": ("controller",),
     "scenarios": ("server", "Recommender"),
 }
 # The roles whose nodes must agree on a setting, where those are not all of its readers.

@@ -23,6 +23,7 @@ class Problem(msgspec.Struct, omit_defaults=True):
     detail: str
     row: int | None = None
     field: str | None = None
+    successor: str | None = None
 
 
 class CoengageError(Exception):
@@ -32,11 +33,13 @@ class CoengageError(Exception):
     problem_type = "about:blank"
     row: int | None = None
     field: str | None = None
+    successor: str | None = None
     option_advice = ""  # The end of the message, if that names options of the commands. HTTP requests have none.
 
     def to_problem(self) -> Problem:
         detail = str(self).removesuffix(f"; {self.option_advice}")
-        return Problem(self.problem_type, HTTPStatus(self.status).phrase, self.status, detail, self.row, self.field)
+        title = HTTPStatus(self.status).phrase
+        return Problem(self.problem_type, title, self.status, detail, self.row, self.field, self.successor)
 
 
 class InvalidInputError(CoengageError, ValueError):
@@ -79,6 +82,12 @@ class UnsupportedMediaTypeError(InvalidInputError):
     status = 415
 
 
+class ConflictError(InvalidInputError):
+    """A request does not fit the cluster's state."""
+
+    status = 409
+
+
 class AuthenticationError(CoengageError):
     """The API key is missing or unknown. This is no InvalidInputError, so code that skips bad input doesn't hide it."""
 
@@ -101,6 +110,16 @@ class OverloadError(UnavailableError):
     """A server shed the request, or a proxy limited its rate. Clients retry such reads within a budget."""
 
     problem_type = "urn:coengage:overload"
+
+
+class NotPrimaryError(UnavailableError):
+    """The server's cluster is a follower, or the cluster at the URL `successor` has replaced it."""
+
+    problem_type = "urn:coengage:not-primary"
+
+    def __init__(self, detail: str, successor: str | None = None) -> None:
+        super().__init__(detail)
+        self.successor = successor
 
 
 class NoFileHolderError(InvalidInputError):

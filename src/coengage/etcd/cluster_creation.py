@@ -2,13 +2,13 @@
 
 import secrets
 import statistics
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from coengage.config import Config
 from coengage.core.identity import NEW_ORIGIN, ClusterIdentity
-from coengage.etcd.client import Compare, Delete, EtcdClient, Put, Range
+from coengage.etcd.client import Compare, Delete, EtcdClient, Operation, Put, Range
 from coengage.etcd.cluster_record import (
     CLUSTER_FORMAT_VERSION,
     CLUSTER_ID_KEY,
@@ -23,8 +23,10 @@ _PROPOSALS_PREFIX = "/cluster/proposals/"  # + a storage node's address: a recor
 _HAS_NO_RECORD = Compare(CLUSTER_RECORD_KEY, "version", "==", 0)
 
 
-async def propose_cluster(etcd: EtcdClient, config: Config, origin: str) -> None:
-    """Vote for this storage node's list, and create the record if a majority has the same list."""
+async def propose_cluster(
+    etcd: EtcdClient, config: Config, origin: str, first_writes: Sequence[Operation] = ()
+) -> None:
+    """Vote for this node's list, and create the record if a majority agrees. A new cluster gets `first_writes`."""
     storage_list = get_storage_list(config)
     proposal = msgspec.json.encode(ClusterRecord(ClusterIdentity(origin=origin), storage_list))
     reads = [Range(_PROPOSALS_PREFIX, prefix=True), Range(LOG_ID_KEY)]
@@ -42,7 +44,8 @@ async def propose_cluster(etcd: EtcdClient, config: Config, origin: str) -> None
         identity = ClusterIdentity(cluster_id, statistics.mode([*filter(None, origins)] or [NEW_ORIGIN]))
         record = Put(CLUSTER_RECORD_KEY, msgspec.json.encode(ClusterRecord(identity, storage_list)))
         writes = (record, Put(CLUSTER_ID_KEY, cluster_id.encode()), Delete(_PROPOSALS_PREFIX, prefix=True))
-        await etcd.txn([_HAS_NO_RECORD], writes, idempotent=True)
+        first_writes = first_writes if identity.origin == NEW_ORIGIN else ()
+        await etcd.txn([_HAS_NO_RECORD], [*writes, *first_writes], idempotent=True)
 
 
 async def upgrade_cluster(etcd: EtcdClient, record: ClusterRecord, record_revision: int) -> None:

@@ -10,6 +10,7 @@ from coengage.core.attribute_records import AttributeRecords
 from coengage.core.manifest import GraphQuality, RetainedEvents, RowTotals, VersionMemory
 from coengage.core.placement import Location, get_location
 from coengage.publication.progress import StageProgress
+from coengage.publication.site_role import SiteRole
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,7 @@ class ServerReport(msgspec.Struct, frozen=True, rename={"load_states": "holdings
     stopping: bool = False  # It still serves, but its shard needs other servers.
     leaving: bool = False  # It gets no more requests.
     zone: str | None = None
+    is_retired: bool = False  # It refuses all reads, because its cluster has a successor.
 
     @property
     def location(self) -> Location:
@@ -108,6 +110,7 @@ class Snapshot:
     publication: PublicationState = field(default_factory=PublicationState)
     publication_revision: int = 0
     reports: dict[str, ServerReport] = field(default_factory=dict)  # By process instance ID, oldest first.
+    site: SiteRole = field(default_factory=SiteRole)
 
     def get_servers(self) -> dict[str, ServerReport]:
         """Return the report of each server's newest process, by server name."""

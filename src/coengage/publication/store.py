@@ -18,6 +18,7 @@ from coengage.etcd.client import EtcdClient, Put, Range, RangeResult, get_prefix
 from coengage.etcd.membership import NodeInfo, list_nodes
 from coengage.migrations.manifests import replicate_item_files
 from coengage.publication.records import BuildInputs, PublicationState, ServerReport, Snapshot
+from coengage.publication.site_role import SITE_ROLE_KEY, SiteRole
 
 Record = TypeVar("Record")
 
@@ -32,7 +33,7 @@ HOLD_REQUEST_KEY = "/controller/hold-request"
 MANIFESTS_PREFIX = "/manifests/"
 _PARTIAL_NAME_PREFIX = "partial-"  # Such a manifest lists files of a running build, for the servers to prefetch.
 REPORTS_PREFIX = "/publication/reports/"
-# Part of every transaction that writes the publication or a report, so that a poll reads one empty key.
+# Part of every write of the publication, a report or the site's role, so that a poll reads one empty key.
 MARK_CHANGED = Put("/publication/changed", b"")
 
 FORMAT_VERSION = 1
@@ -192,8 +193,8 @@ class SnapshotReader:
 
     async def _read_changes(self, after_revision: int) -> None:
         ranges = [Range(PUBLICATION_KEY), Range(REPORTS_PREFIX, prefix=True, min_mod_revision=after_revision + 1)]
-        result = await self._etcd.txn([], ranges, timeout=self._timeout)
-        state, changed_reports = result.ranges
+        result = await self._etcd.txn([], [*ranges, Range(SITE_ROLE_KEY)], timeout=self._timeout)
+        state, changed_reports, stored_site = result.ranges
         publication = decode_optional(state, PublicationState) or PublicationState()
         if after_revision == 0:
             self._reports = {}
@@ -205,4 +206,5 @@ class SnapshotReader:
             self._reports[item.key.removeprefix(REPORTS_PREFIX)] = (item.create_revision, report)
         ordered = sorted(self._reports.items(), key=lambda entry: entry[1][0])
         reports = {instance: report for instance, (_, report) in ordered}
-        self.snapshot, self._revision = Snapshot(publication, get_mod_revision(state), reports), result.revision
+        site = decode_optional(stored_site, SiteRole) or SiteRole()
+        self.snapshot, self._revision = Snapshot(publication, get_mod_revision(state), reports, site), result.revision

@@ -35,6 +35,7 @@ STRAGGLER_TIMEOUT = 60.0  # For half of the replicas, at least, once each shard 
 SPARE_REPLICA_TIMEOUT = 900.0  # For a missing server, before a swap takes a shard's last replica out of service.
 REJECTION_TIMEOUT = 20.0  # For a pending version with a shard that no server can load.
 LOAD_TIMEOUT = 3600.0
+SKIPPED_VERSION_COUNT = 1_000_000  # One version a minute takes almost two years to use them.
 RETRACTED_REJECTION = "the graph may hold events that were retracted since its log cut"
 
 
@@ -182,7 +183,9 @@ class SwitchStateMachine:
         )
 
     def _needs_replay(self, record: VersionRecord) -> bool:
-        return record.get_retraction_bound() < self.retraction_offset
+        return (
+            record.get_retraction_bound() < self.retraction_offset or record.version < self._snapshot.site.min_version
+        )
 
     def _advance_publication(self, publication: PublicationState, proposal: Proposal | None) -> PublicationState:
         current, pending = publication.current, publication.pending
@@ -215,7 +218,8 @@ class SwitchStateMachine:
         template = previous if previous and previous.graph == graph else publication.current
         preferred = template.assignments if template else {}
         assignments = balance_assignments(preferred, self._staying_locations, graph.shard_count)
-        pending = VersionRecord(publication.last_version + 1, graph, assignments, self.retraction_offset)
+        version = max(publication.last_version + 1, self._snapshot.site.min_version)
+        pending = VersionRecord(version, graph, assignments, self.retraction_offset)
         return replace(_drop_pending(publication), pending=pending, last_version=pending.version)
 
     def _select_unloading_servers(self, publication: PublicationState, pending: VersionRecord) -> PublicationState:
@@ -291,6 +295,15 @@ class SwitchStateMachine:
         return self._now >= self._evicted_lease_deadline and all(
             report.acknowledged_version == version for report in self._snapshot.reports.values()
         )
+
+
+def compute_skipped_version(last_version: int, now_ms: int, skip_count: int = 1) -> int:
+    """Return a number above all that another history can have issued after `last_version`.
+
+    That history may include unknown recoveries and promotions. Each took over a second, so the Unix time in
+    microseconds has grown by more than they skipped. It stays below 2**53 until the year 2255.
+    """
+    return max(last_version + SKIPPED_VERSION_COUNT * skip_count, 1000 * now_ms)
 
 
 def _drop_pending(publication: PublicationState) -> PublicationState:

@@ -42,6 +42,7 @@ from coengage.log.metadata.catalog import (
 )
 from coengage.log.metadata.epoch import CommitRejectedError, Epoch, start_epoch
 from coengage.log.metadata.hash_key import encode_hash_key, get_hash_key
+from coengage.log.metadata.read_only import check_primary
 from coengage.log.metadata.restore_state import RESTORE_KEY, RESTORED_KEY, RestoreState
 from coengage.log.read.retractions import EventRange, create_retraction, decode_retractions, match_unretracted
 from coengage.log.write.quorum import QuorumUploader
@@ -145,6 +146,7 @@ async def _read_state(etcd: EtcdClient) -> tuple[RestoreState, KeyValue] | None:
 
 async def _begin_restore(etcd: EtcdClient, manifest: BackupManifest, part_count: int, force: bool) -> None:
     """Return once etcd has a state for `manifest`. With `force`, that is a new one, unless the restore is complete."""
+    await check_primary(etcd)
     while True:
         stored = await _read_state(etcd)
         if stored and stored[0].backup_id == manifest.backup_id and (not force or stored[1].key == RESTORED_KEY):

@@ -1,17 +1,25 @@
-"""The blocks of merged segments, and of all segments that hold no events. Each is a Parquet file."""
+"""The blocks of merged and copied segments, and of all segments that hold no events. Each is a Parquet file."""
+
+from collections.abc import Iterable
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from coengage.core.rows import Buffer
-from coengage.events.schema import SPARSE_FIELDS, list_sparse_columns
+from coengage.events.schema import SPARSE_FIELDS
+from coengage.log.format.records import SOURCE_OFFSET_PREFIX
 
 _ENCODINGS = {pa.string(): "DELTA_LENGTH_BYTE_ARRAY", pa.int64(): "DELTA_BINARY_PACKED"}
 
 
+def list_optional_columns(names: Iterable[str]) -> list[str]:
+    return [name for name in names if name in SPARSE_FIELDS or name.startswith(SOURCE_OFFSET_PREFIX)]
+
+
 def encode_parquet(batch: pa.RecordBatch) -> Buffer:
-    batch = batch.drop_columns([name for name in list_sparse_columns(batch) if batch[name].null_count == len(batch)])
-    schema = pa.schema(field.with_nullable(field.name in SPARSE_FIELDS) for field in batch.schema)
+    optional_names = list_optional_columns(batch.schema.names)
+    batch = batch.drop_columns([name for name in optional_names if batch[name].null_count == len(batch)])
+    schema = pa.schema(field.with_nullable(field.name in optional_names) for field in batch.schema)
     sink = pa.BufferOutputStream()
     pq.write_table(
         pa.Table.from_arrays(batch.columns, schema=schema),

@@ -13,6 +13,8 @@ from coengage.events.schema import LOGGED_EVENT_SCHEMA
 USER_HASH_SIZE = 16
 NO_CUTOFF = 0
 AMENDMENT_CUTOFF = -1  # Such a deletion only lists further events of an earlier one, and has no `user_id`.
+# + a cluster ID: an optional column of a follower's events, with the offsets that they have in that cluster.
+SOURCE_OFFSET_PREFIX = "offset_in_"
 ATTRIBUTE_KEY = ["item_id", "attribute"]  # As KEY_COLUMNS, whose record types are few enough to be read at once.
 
 

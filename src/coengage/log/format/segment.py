@@ -10,6 +10,7 @@ a sparse event field, and a column with an entry in _COLUMN_DEFAULTS, which give
 import functools
 import struct
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Executor
 from itertools import pairwise
 from typing import Literal, NamedTuple, TypeAlias
 
@@ -24,7 +25,7 @@ from coengage.core.errors import CorruptFileError
 from coengage.core.files import FileReference, compute_checksum
 from coengage.core.rows import Buffer, compute_offsets
 from coengage.core.slots import SLOT_COUNT
-from coengage.events.schema import SPARSE_FIELDS, select_event_columns
+from coengage.events.schema import select_event_columns
 from coengage.log.format.compact_blocks import expand_blocks
 from coengage.log.format.packed_blocks import (
     PACKED_SCHEMA,
@@ -34,7 +35,7 @@ from coengage.log.format.packed_blocks import (
     pack_rows,
     unpack_rows,
 )
-from coengage.log.format.parquet_blocks import decode_parquet, encode_parquet
+from coengage.log.format.parquet_blocks import decode_parquet, encode_parquet, list_optional_columns
 from coengage.log.format.records import ROW_SCHEMAS, RecordType
 from coengage.migrations.directives import ACTION_NAMES
 
@@ -60,7 +61,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
     """
 
     # Version 2 introduced packed blocks, and version 3 record types. Only segments of compact blocks have version 4.
-    format_version: Literal[1, 2, 3, 4]
+    # Only a follower's unmerged copies have version 5.
+    format_version: Literal[1, 2, 3, 4, 5]
     name: str
     size: int
     checksum: str
@@ -104,8 +106,13 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
         return self.name.startswith(IMPORT_PREFIX)
 
     @property
+    def is_copy(self) -> bool:
+        """Whether a follower wrote it. Like merged rows, its rows have their own times."""
+        return self.format_version == 5
+
+    @property
     def is_packed(self) -> bool:
-        return not self.is_merged and self.record_type in (RecordType.EVENT, RecordType.DIRECTIVE)
+        return not (self.is_merged or self.is_copy) and self.record_type in (RecordType.EVENT, RecordType.DIRECTIVE)
 
     @property
     def block_width(self) -> int:
@@ -182,7 +189,13 @@ def describe_blocks(name: str, blocks: Sequence[Buffer]) -> tuple[Literal[3], st
 
 
 def encode_blocks(
-    rows: pa.Table, event_types: tuple[str, ...], slots: range, block_width: int, *, is_packed: bool = False
+    rows: pa.Table,
+    event_types: tuple[str, ...],
+    slots: range,
+    block_width: int,
+    *,
+    is_packed: bool = False,
+    executor: Executor | None = None,
 ) -> list[Buffer]:
     """Return one block for each `block_width` of `slots`. Rows keep their order. Packed blocks cover all slots."""
     if rows.num_rows == 0:
@@ -199,7 +212,8 @@ def encode_blocks(
         block_indexes = (batch["slot"].to_numpy() - slots.start) // block_width
         batch = batch.take(np.argsort(block_indexes, kind="stable"))
         bounds = compute_offsets(np.bincount(block_indexes, minlength=len(slots) // block_width))
-    return [encode_parquet(batch[start:end]) if end > start else b"" for start, end in pairwise(bounds.tolist())]
+    parts = [batch[start:end] for start, end in pairwise(bounds.tolist())]
+    return list((executor.map if executor else map)(lambda part: encode_parquet(part) if part.num_rows else b"", parts))
 
 
 def regroup_blocks(
@@ -299,8 +313,8 @@ def decode_blocks(blocks: Sequence[Block], contents: Sequence[Buffer], slots: ra
             )
         columns["event_type"] = pa.DictionaryArray.from_arrays(indexes, _create_dictionary(event_types), safe=False)
     rows = pa.table(columns, schema=ROW_SCHEMAS[segments[0].record_type])
-    for name in SPARSE_FIELDS:
-        if name in columns and segments[0].record_type == RecordType.EVENT:
+    if segments[0].record_type == RecordType.EVENT:
+        for name in list_optional_columns(columns):
             rows = rows.append_column(name, columns[name])
     if any(segment.omitted_rows for segment in segments):
         rows = rows.filter(~np.concatenate(list(map(_mark_omitted_rows, blocks, row_counts.tolist()))))

@@ -27,7 +27,7 @@ from coengage.log.imports.saved_files import encode_saved_files, read_saved_offs
 from coengage.log.imports.worker_pool import TASKS_PER_THREAD, TaskFailedError, WorkerPool
 from coengage.log.metadata.catalog import BUNDLES_PREFIX, COMMIT_COUNTER_KEY, NEWEST_KEY
 from coengage.log.metadata.epoch import CommitRejectedError
-from coengage.log.metadata.restore_state import NO_RESTORE_CONDITION, check_no_restore
+from coengage.log.metadata.read_only import WRITABLE_CONDITIONS, check_writable
 from coengage.log.write.deletion_locks import UnlockedBundleCheck
 from coengage.transport.cluster_clock import ClusterClock
 
@@ -146,7 +146,7 @@ class _ImportRun:
         logger.info("import ended", state=self._job.status.state, row_count=self._job.status.accepted)
 
     async def _check_log(self) -> None:
-        await check_no_restore(self._etcd)
+        await check_writable(self._etcd)
         await self._archiver.check_claim()
 
     async def _update_status(self, **changes: object) -> None:
@@ -223,7 +223,7 @@ class _ImportRun:
             while True:
                 bundle = replace(bundle, acknowledged_at=(await self._clock.read_agreed_time()).latest_ms)
                 put = Put(BUNDLES_PREFIX + bundle.name, msgspec.msgpack.encode(bundle))
-                conditions = [condition, NO_RESTORE_CONDITION, *lock_check.get_conditions()]
+                conditions = [condition, *WRITABLE_CONDITIONS, *lock_check.get_conditions()]
                 try:
                     await self._save_status(status, [put, *operations, *lock_check.create_operations(None)], conditions)
                     break

@@ -74,8 +74,8 @@ def decode_catalog(revision: int, items: Iterable[KeyValue]) -> Catalog:
     return Catalog(revision, _sort_segments(map(_decode_segment, items)))
 
 
-async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
-    """Read the segments that may hold an offset above `after_revision`. Bundles are read only if that is 0."""
+async def read_catalog(etcd: EtcdClient, after_revision: int = 0, *, with_bundles: bool = False) -> Catalog:
+    """Read the segments that may hold an offset above `after_revision`. If that is not 0, bundles are optional."""
     written_prefix, merged_prefix = (f"{SEGMENTS_PREFIX}{name}/" for name in (WRITTEN_DIRECTORY, MERGED_DIRECTORY))
     # etcd loads a whole range to filter it by revision. A merged segment's name has a revision above its offsets.
     starts = [(written_prefix, "", after_revision and after_revision + 1), (merged_prefix, f"{after_revision:012d}", 0)]
@@ -83,7 +83,9 @@ async def read_catalog(etcd: EtcdClient, after_revision: int = 0) -> Catalog:
         Range(prefix + start, end=get_prefix_end(prefix), min_mod_revision=min_revision)
         for prefix, start, min_revision in starts
     ]
-    result = await etcd.txn([], reads if after_revision else [*reads, Range(BUNDLES_PREFIX, prefix=True)])
+    if with_bundles or not after_revision:
+        reads.append(Range(BUNDLES_PREFIX, prefix=True, min_mod_revision=after_revision))
+    result = await etcd.txn([], reads)
     written, merged, *archived = result.ranges
     bundles = tuple(_sort_segments(_decode_segment(item) for read in archived for item in read.items))
     return decode_catalog(result.revision, [*written.items, *merged.items])._replace(bundles=bundles)

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from coengage.etcd.client import Delete, EtcdClient, Operation, Put
+from coengage.etcd.client import Delete, EtcdClient, KeyValue, Operation, Put, Range
 from coengage.log.format.records import RecordType
 from coengage.log.format.segment import Segment
 from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY, NEWEST_KEY
@@ -51,11 +51,12 @@ async def encode_recovery(etcd: EtcdClient) -> Put:
 
 async def read_loss_offsets(etcd: EtcdClient) -> dict[str, int]:
     """Return the first offset that each recovery or given-up segment may have lost, by its key."""
-    return {
-        item.key: msgspec.json.decode(item.value, type=_PossibleLoss).first_offset
-        for prefix in (_LOSSES_PREFIX, RECOVERIES_PREFIX)
-        for item in (await etcd.range(prefix, prefix=True)).items
-    }
+    result = await etcd.txn([], [Range(prefix, prefix=True) for prefix in (_LOSSES_PREFIX, RECOVERIES_PREFIX)])
+    return decode_loss_offsets([item for read in result.ranges for item in read.items])
+
+
+def decode_loss_offsets(items: Sequence[KeyValue]) -> dict[str, int]:
+    return {item.key: msgspec.json.decode(item.value, type=_PossibleLoss).first_offset for item in items}
 
 
 async def read_losses(etcd: EtcdClient) -> list[Loss]:

@@ -13,7 +13,7 @@ NO_RESTORE_CONDITION = Compare(RESTORE_KEY, "version", "==", 0)
 
 
 class RestoreState(msgspec.Struct, frozen=True):
-    backup_id: str
+    backup_id: str  # Empty for a follower's first copy of the log.
     part_count: int
     finished_count: int = 0  # Of the parts.
     event_count: int = 0
@@ -27,6 +27,8 @@ class RestoreState(msgspec.Struct, frozen=True):
     format_version: Literal[1, 2, 3] = 3  # Version 1 counts the record files' losses only at the end.
 
     def describe_progress(self) -> str:
+        if not self.backup_id:
+            return "the first copy of the primary's log is incomplete"
         return (
             f"a restore is incomplete ({self.finished_count} of {self.part_count} parts): "
             "wait for `coengage restore`, or repeat it if it has stopped"

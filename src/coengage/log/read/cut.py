@@ -24,11 +24,12 @@ from coengage.log.metadata.catalog import NEWEST_KEY, PIN_KEY, read_catalog
 from coengage.log.metadata.epoch import get_name_revision
 from coengage.log.metadata.hash_key import get_hash_key
 from coengage.log.metadata.losses import Loss, read_losses
+from coengage.log.metadata.read_only import read_copy_times
 from coengage.log.metadata.restore_state import check_no_restore, read_restored_publication
 from coengage.log.read.intact_reader import IntactBlockReader
 from coengage.log.read.reader import SegmentReader, Window
 from coengage.log.read.retractions import Retraction, read_retractions, remove_retracted
-from coengage.transport.cluster_clock import ClusterClock
+from coengage.transport.cluster_clock import ClusterClock, ClusterTime
 from coengage.transport.files.client import FileClient
 
 _UNPIN_TIMEOUT = 1.0
@@ -176,6 +177,8 @@ async def open_cut(
     try:
         async with FileClient(config) as files:
             now = await ClusterClock(config, files).read_time()
+        if copied_ms := (await read_copy_times(etcd)).complete_ms:  # A follower's graph is as old as its copy.
+            now = ClusterTime(*(min(time_ms, copied_ms) for time_ms in now))
         catalog = await read_catalog(etcd)
         await check_no_restore(etcd, catalog.revision)
         expiry_ms = now.expiry_ms

@@ -144,7 +144,8 @@ class SegmentReader:
                 blocks, contents = await (next_fetch or self._fetch_blocks(group, is_bulk))
                 if index < len(groups):
                     next_fetch = asyncio.create_task(self._fetch_blocks(groups[index], is_bulk))
-                is_large = group[0].is_merged and self._estimate_size(group[0]) > self._get_group_bytes()
+                is_large = self._estimate_size(group[0]) > self._get_group_bytes()
+                is_large &= group[0].is_merged or group[0].is_copy
                 for start, end in _find_stripe_bounds(blocks) if is_large else [(0, len(blocks))]:
                     yield group if end == len(blocks) else [], blocks[start:end], contents[start:end]
         finally:
@@ -161,6 +162,10 @@ class SegmentReader:
                 parts = [await asyncio.to_thread(convert_directives, rows, record_type, hash_key) for rows in parts]
             tables += parts
         return concatenate_events(tables) if tables else ROW_SCHEMAS[record_type].empty_table()
+
+    async def read_blocks(self, segments: Iterable[Segment]) -> list[memoryview]:
+        """Return the verified, encoded blocks of `segments` that overlap the slots."""
+        return [content async for _, _, contents in self._fetch_parts(segments, False) for content in contents]
 
     async def read_hides(self, segments: Iterable[Segment]) -> pa.Table:
         return await self.read_rows(segments, RecordType.HIDE)
@@ -217,8 +222,8 @@ class SegmentReader:
         return None
 
 
-def _get_format(segment: Segment) -> tuple[RecordType, bool, bool]:
-    return segment.record_type, segment.is_merged, segment.is_archived
+def _get_format(segment: Segment) -> tuple[RecordType, bool, bool, bool]:
+    return segment.record_type, segment.is_merged, segment.is_archived, segment.is_packed
 
 
 def _find_stripe_bounds(blocks: Sequence[Block]) -> Iterator[tuple[int, int]]:

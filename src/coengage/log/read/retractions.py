@@ -55,6 +55,40 @@ class EventRange(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
         return msgspec.structs.replace(self, last_offset=min(self.last_offset, last_offset))
 
 
+class CopiedRange(EventRange, frozen=True):
+    """A follower's copy of a range. It covers copies by their offsets in the cluster that saved the retraction.
+
+    So it also covers the events that the follower commits later.
+    """
+
+    source_column: str = ""
+    first_source_offset: int = 0
+    last_source_offset: int = MAX_OFFSET
+
+    def covers_segment(self, segment: Segment, first_time_ms: int) -> bool:
+        return False
+
+    def match_events(self, events: pa.Table) -> NDArray[np.bool_]:
+        if self.source_column not in events.column_names:
+            return np.zeros(len(events), np.bool_)
+        offsets = events[self.source_column].fill_null(-1).to_numpy()
+        is_match = (offsets >= self.first_source_offset) & (offsets <= self.last_source_offset)
+        return is_match & EventRange.match_events(self, events)
+
+
+def _decode_range(text: str, offset: int) -> EventRange:
+    copied = msgspec.json.decode(text, type=CopiedRange)
+    return copied if copied.source_column else msgspec.json.decode(text, type=EventRange).limit_offsets(offset)
+
+
+def copy_range(text: str, offset: int, source_column: str) -> CopiedRange:
+    """Return the stored range of the primary's retraction at `offset`, for events with offsets in `source_column`."""
+    if isinstance(events := _decode_range(text, offset), CopiedRange):
+        return events
+    conditions = events.start_time, events.end_time, events.backfill_only
+    return CopiedRange(0, MAX_OFFSET, *conditions, source_column, events.first_offset, events.last_offset)
+
+
 class Retraction(Struct, frozen=True):
     """It covers the `events` that precede `offset`. The last retraction that covers an event decides on it."""
 
@@ -74,7 +108,7 @@ def decode_retractions(rows: pa.Table) -> list[Retraction]:
     ordered_rows = remove_superseded(RecordType.RETRACTION, rows).sort_by("event_range").sort_by("offset")
     return [
         Retraction(
-            msgspec.json.decode(row["event_range"], type=EventRange).limit_offsets(row["offset"]),
+            _decode_range(row["event_range"], row["offset"]),
             row["is_undo"],
             row["offset"],
             row["acknowledged_at"],

@@ -16,6 +16,7 @@ from coengage.core.tasks import cancel_tasks
 from coengage.etcd.client import EtcdClient, Range, RangeResult
 from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY, RECENT_PREFIX, Catalog, decode_catalog, read_catalog
 from coengage.log.metadata.epoch import AttachedRead
+from coengage.log.metadata.read_only import COPY_TIMES_KEY, decode_copy_times
 
 _MAX_POLL_INTERVAL = 0.2
 _POLLS_PER_MAX_LAG = 5
@@ -30,6 +31,7 @@ class Poll(NamedTuple):
     started_at: float  # Monotonic. Every commit that was acknowledged earlier is at or below `catalog.revision`.
     after_revision: int
     catalog: Catalog  # The segments that hold the offsets above `after_revision`.
+    copied_until: float = 0.0  # On a follower, that time for the primary's commits. Unix seconds, until the tailer.
 
 
 ReadPoll: TypeAlias = Callable[[int], Awaitable[Poll]]  # The argument is an `after_revision`.
@@ -50,7 +52,7 @@ def combine_polls(polls: Reversible[Poll], after_revision: int) -> Poll:
         if earlier.after_revision < poll.after_revision:
             segments = [segment for segment in earlier.catalog.segments if segment.last_offset <= poll.after_revision]
             catalog = Catalog(poll.catalog.revision, segments + poll.catalog.segments)
-            poll = Poll(poll.started_at, earlier.after_revision, catalog)
+            poll = poll._replace(after_revision=earlier.after_revision, catalog=catalog)
     return poll
 
 
@@ -60,6 +62,7 @@ class EtcdPoller:
         self._etcd = etcd
         self._started_at = -math.inf
         self._revision = self._commit_count = 0
+        self._copied_until = 0.0
         self._attached_at = -math.inf  # The start of the last poll that a commit carried.
         self._attached_result: asyncio.Future[tuple[float, RangeResult]] | None = None
 
@@ -80,15 +83,19 @@ class EtcdPoller:
         self._started_at, result = await self._read_recent_keys()
         items = {item.key: item for item in result.items}
         counter = items.pop(COMMIT_COUNTER_KEY, None)
+        if copy_times := items.pop(COPY_TIMES_KEY, None):
+            self._copied_until = decode_copy_times(copy_times.value).live_ms / 1000
         commit_count = counter.version if counter else self._commit_count
         # The counts differ if recent descriptors were overwritten since the previous read.
         is_complete = len(items) == commit_count - self._commit_count and self._revision == after_revision
         self._revision, self._commit_count = result.revision, commit_count
         if not after_revision:
-            return Poll(self._started_at, result.revision, Catalog(result.revision, []))
-        if is_complete:
-            return Poll(self._started_at, after_revision, decode_catalog(result.revision, items.values()))
-        return Poll(self._started_at, after_revision, await read_catalog(self._etcd, after_revision))
+            after_revision, catalog = result.revision, Catalog(result.revision, [])
+        elif is_complete:
+            catalog = decode_catalog(result.revision, items.values())
+        else:
+            catalog = await read_catalog(self._etcd, after_revision)
+        return Poll(self._started_at, after_revision, catalog, self._copied_until)
 
     async def _read_recent_keys(self) -> tuple[float, RangeResult]:
         future = self._attached_result = asyncio.get_running_loop().create_future()

@@ -45,6 +45,7 @@ class LogChunk(NamedTuple):
     offset: int = 0  # If set, the log is then applied up to it. Otherwise later chunks may have lower offsets.
     attributes: pa.Table = ATTRIBUTE_SCHEMA.empty_table()  # Of all items. Only each key's rows are in offset order.
     is_obsolete: bool = False  # With `read_at`: records that the subscription needed have left the log, or are damaged.
+    copy_lag: float = 0.0  # With `read_at`: the seconds by which a follower's log then trailed that of its primary.
 
 
 class _PreparedRows(NamedTuple):
@@ -121,7 +122,8 @@ class Subscription:
         await self._load_retractions(poll.catalog)
         await self._apply_events(poll.catalog, apply, pass_directives)
         is_obsolete = self._is_obsolete or self._lacks_needed_events()
-        await apply(LogChunk(read_at=poll.started_at, offset=self._event_offset, is_obsolete=is_obsolete))
+        chunk = LogChunk(read_at=poll.started_at, offset=self._event_offset, is_obsolete=is_obsolete)
+        await apply(chunk._replace(copy_lag=max(poll.started_at - (poll.copied_until or math.inf), 0.0)))
 
     def _lacks_needed_events(self) -> bool:
         """Return whether a damaged block may have had an event after the version's cut, or one of an active user."""

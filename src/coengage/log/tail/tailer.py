@@ -37,7 +37,8 @@ class LogTailer:
         self._polls = SharedPolls(self._read_poll)
         self._slot_ranges: set[tuple[int, int]] = set()  # Of the subscriptions that waited since the last request.
         self._prefetched: RangeContents = {}
-        self._history = PollHistory(config.serving.pool_window, ClusterClock(config, files), clock)
+        self._clock = ClusterClock(config, files)
+        self._history = PollHistory(config.serving.pool_window, self._clock, clock)
         self._tombstone_caches = weakref.WeakValueDictionary[range, TombstoneCache]()
 
     async def __aenter__(self) -> Self:
@@ -83,7 +84,7 @@ class LogTailer:
         self._history.record_poll(poll.catalog.revision, poll.started_at)
         if poll.after_revision <= after_revision:
             return poll
-        return Poll(read_clock(), after_revision, await read_catalog(self._etcd, after_revision))
+        return Poll(read_clock(), after_revision, await read_catalog(self._etcd, after_revision), poll.copied_until)
 
     async def _read_poll(self, after_revision: int) -> Poll:
         request = TailRequest(after_revision, list(self._slot_ranges))
@@ -94,4 +95,8 @@ class LogTailer:
             self._files.avoid_peer(address)
         self._prefetched.clear()
         self._prefetched.update(response.contents)
-        return response.poll._replace(started_at=min(send_time + response.poll.started_at, read_clock()))
+        poll = response.poll._replace(started_at=min(send_time + response.poll.started_at, read_clock()))
+        if not poll.copied_until:
+            return poll
+        lag = (await self._clock.read_time()).latest_ms / 1000 - poll.copied_until
+        return poll._replace(copied_until=read_clock() - max(lag, 0.0))

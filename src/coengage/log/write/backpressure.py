@@ -43,14 +43,15 @@ class Backpressure:
                 "set log.archive, or build.history_window and log.retention"
             )
 
+    async def has_backlog(self) -> bool:
+        if time.monotonic() - self._read_time >= _STATUS_INTERVAL:
+            self._read_time = time.monotonic()
+            await self._read_backlog()
+        return self._unmerged_bytes > MAX_UNMERGED_BYTES
+
     async def wait_for_compaction(self) -> None:
         deadline = time.monotonic() + MAX_DELAY
-        while True:
-            if time.monotonic() - self._read_time >= _STATUS_INTERVAL:
-                self._read_time = time.monotonic()
-                await self._read_backlog()
-            if self._unmerged_bytes <= MAX_UNMERGED_BYTES or time.monotonic() >= deadline:
-                break
+        while await self.has_backlog() and time.monotonic() < deadline:
             await asyncio.sleep(_STATUS_INTERVAL)
         if self._unmerged_bytes > REFUSAL_BYTES or self._unmerged_count > MAX_UNMERGED_COUNT:
             raise UnavailableError(

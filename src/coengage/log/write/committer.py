@@ -1,6 +1,7 @@
 """Encoding, upload and commit of new segments."""
 
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Executor
 from typing import NamedTuple
 
 import msgspec
@@ -24,7 +25,7 @@ from coengage.log.format.segment import (
 )
 from coengage.log.metadata.catalog import COMMIT_COUNTER_KEY, NEWEST_DELETION_KEY, NEWEST_KEY, NEWEST_RETRACTION_KEY
 from coengage.log.metadata.epoch import AttachedRead, CommitRejectedError, Epoch, start_epoch
-from coengage.log.metadata.restore_state import NO_RESTORE_CONDITION, check_no_restore
+from coengage.log.metadata.read_only import WRITABLE_CONDITIONS, check_writable
 from coengage.log.write.commit_checks import CommitCheck, collect_conditions, collect_operations, refresh_checks
 from coengage.log.write.quorum import QuorumUploader
 from coengage.transport.cluster_clock import ClusterClock
@@ -55,6 +56,8 @@ def encode_segment(
     is_live: bool = False,
     configured_types: Iterable[str] = (),
     block_width: int | None = None,
+    is_copy: bool = False,
+    executor: Executor | None = None,
 ) -> SegmentWrite:
     """Encode one chunk of records with a `slot` column."""
     holds_events = record_type == RecordType.EVENT
@@ -62,7 +65,8 @@ def encode_segment(
     # Readers need not remap the type indexes of segments that list the same types.
     event_types = unite_event_types([configured_types, used_types])
     width = block_width or _choose_written_width(record_type, len(rows))
-    blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_packed=holds_events)
+    is_packed = holds_events and not is_copy
+    blocks = encode_blocks(rows, event_types, range(SLOT_COUNT), width, is_packed=is_packed, executor=executor)
     segment = Segment(
         *describe_blocks("", blocks),
         event_types=event_types,
@@ -73,7 +77,7 @@ def encode_segment(
         acknowledged_at=0,
         max_timestamp=find_max_timestamp(rows, record_type),
     )
-    return SegmentWrite(segment, b"".join(blocks))
+    return SegmentWrite(msgspec.structs.replace(segment, format_version=5) if is_copy else segment, b"".join(blocks))
 
 
 def concatenate_segments(segments: Sequence[Segment], contents: Sequence[Buffer]) -> SegmentWrite:
@@ -145,7 +149,8 @@ class Committer:
         if segment.record_type == RecordType.DELETION:
             operations.append(Put(NEWEST_DELETION_KEY, b""))
         operations += [sender.relayed_commit_operation for sender in senders]
-        conditions = [NO_RESTORE_CONDITION, *(sender.unchanged_condition for sender in senders)]
+        conditions = [sender.unchanged_condition for sender in senders]
+        conditions += () if segment.is_copy else WRITABLE_CONDITIONS
         offset = 0
         while not offset:
             for check in write.checks:
@@ -158,7 +163,8 @@ class Committer:
                     self._etcd, segment, all_operations, all_conditions, self._attach_read()
                 )
             except CommitRejectedError:
-                await check_no_restore(self._etcd)
+                if not segment.is_copy:
+                    await check_writable(self._etcd)
                 if not await refresh_checks(write.checks):
                     raise
         self._is_epoch_usable = True

@@ -42,7 +42,7 @@ _COMMIT_SECONDS = 2.0  # A scan leaves this long for the deletion's commit.
 _MAX_RANGE_COUNT = 16  # For more slots, one read of whole segments is cheaper.
 _MERGED_TIME_ERROR_MS = int(1000 * CONCURRENCY_SECONDS)  # A merge doesn't keep the measured errors.
 _MAX_CLOCK_ERROR_MS = 3000  # A segment with a later time predates a step of the clocks.
-_INCOMPLETE_PREFIX = "/log/incomplete-deletions-v1/"  # + random name. Its mod_revision is the offset of the deletions.
+INCOMPLETE_PREFIX = "/log/incomplete-deletions-v1/"  # + random name. Its mod_revision is the offset of the deletions.
 
 logger = structlog.get_logger(__name__)
 
@@ -68,7 +68,7 @@ class IncompleteScanMark(CommitCheck):
         return []
 
     def create_operations(self, segment: Segment | None) -> list[Operation]:
-        return [Put(_INCOMPLETE_PREFIX + secrets.token_hex(8), b"")]
+        return [Put(INCOMPLETE_PREFIX + secrets.token_hex(8), b"")]
 
     async def refresh_conditions(self) -> bool:
         return False
@@ -76,7 +76,7 @@ class IncompleteScanMark(CommitCheck):
 
 async def read_incomplete_offsets(etcd: EtcdClient) -> dict[str, int]:
     """Return the offset of each IncompleteScanMark, by its key."""
-    return {item.key: item.mod_revision for item in (await etcd.range(_INCOMPLETE_PREFIX, prefix=True)).items}
+    return {item.key: item.mod_revision for item in (await etcd.range(INCOMPLETE_PREFIX, prefix=True)).items}
 
 
 class ScanResult(NamedTuple):
@@ -122,7 +122,7 @@ class UserScan:
             except (CoengageError, TimeoutError) as error:
                 logger.warning("a deletion could not read all events with future timestamps", error=repr(error))
                 needs_retry = state.is_small and isinstance(error, TimeoutError)
-            await self._etcd.get(_INCOMPLETE_PREFIX)  # During an outage, this waits for its end or fails the deletion.
+            await self._etcd.get(INCOMPLETE_PREFIX)  # During an outage, this waits for its end or fails the deletion.
         return ScanResult(concatenate_events(state.tables), False, needs_retry)
 
     async def find_recent_events(self, user_ids: pa.Array, start_ms: int, now_ms: int) -> pa.Table:

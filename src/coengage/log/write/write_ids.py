@@ -7,8 +7,9 @@ import re
 from collections.abc import Sequence
 
 from coengage.core.errors import InvalidInputError, UnavailableError
-from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range
+from coengage.etcd.client import Compare, Delete, EtcdClient, KeyValue, Operation, Put, Range, get_prefix_end
 from coengage.log.format.segment import Segment
+from coengage.log.metadata.read_only import PRIMARY_CONDITION, check_primary
 from coengage.log.write.commit_checks import CommitCheck
 from coengage.log.write.origin import SettledWritesError, WriteOrigin
 from coengage.transport.cluster_clock import ClusterTime
@@ -18,6 +19,7 @@ _CONTEXT_SUFFIX, _RESULT_SUFFIX = "/context", "/result"  # They follow the key o
 _SAVED, _CANCELLED = b"saved", b"cancelled"  # The path of the request follows _SAVED.
 ID_PATTERN = re.compile(r"[0-9]{15}-[0-9a-f]{16}")
 _RETENTION_MS = 240_000  # After the deadline. It exceeds EPOCH_TIMEOUT, which ends a paused writer's commit.
+_MAX_SKEW_MS = 10_000  # Between the clocks of a primary and its follower.
 _MAX_TIMEOUT_MS = 3_600_000
 _MAX_CANCELLATION_MS = 86_400_000  # A write with a later deadline is refused for 23 hours without any key.
 _INVALID_DEADLINE_MS = 10**13  # In 2286. Release 0.5.1 stored the cancellations of such deadlines.
@@ -57,7 +59,24 @@ async def cancel_write_ids(etcd: EtcdClient, write_ids: Sequence[str], now: Clus
     ]
     invalid_keys = Delete(f"{_IDS_PREFIX}{_INVALID_DEADLINE_MS:015d}", end=f"{_IDS_PREFIX}:")  # ":" follows "9".
     operations += [create_id_expiry(now.expiry_ms), invalid_keys]
-    return (await etcd.txn([], operations, idempotent=True)).revision
+    while not (result := await etcd.txn([PRIMARY_CONDITION], operations, idempotent=True)).succeeded:
+        await check_primary(etcd)
+    return result.revision
+
+
+async def read_write_ids(etcd: EtcdClient, after_revision: int, last_revision: int, now_ms: int) -> dict[str, bytes]:
+    """Return the outcomes within a range of revisions that a retry can still meet. Builds belong to one cluster."""
+    first_key, end_key = f"{_IDS_PREFIX}{now_ms - _MAX_SKEW_MS:015d}", get_prefix_end(_IDS_PREFIX)
+    items = (await etcd.range(first_key, end=end_key, min_mod_revision=after_revision + 1)).items
+    values = {item.key.removeprefix(_IDS_PREFIX): item.value for item in items if item.mod_revision <= last_revision}
+    return {key: value for key, value in values.items() if ID_PATTERN.fullmatch(key) and not value.endswith(b"/builds")}
+
+
+def encode_write_ids(outcomes: Sequence[tuple[str, bytes]], now: ClusterTime) -> list[Operation]:
+    """Return the writes that give a follower the items of `read_write_ids`."""
+    min_deadline_ms = now.expiry_ms - _RETENTION_MS
+    puts = [Put(_IDS_PREFIX + key, value) for key, value in outcomes if _get_deadline_ms(key) >= min_deadline_ms]
+    return [*puts, create_id_expiry(now.expiry_ms)]
 
 
 def _create_refusal(item: KeyValue) -> Exception:

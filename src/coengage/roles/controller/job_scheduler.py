@@ -16,6 +16,7 @@ from coengage.etcd.client import Compare, KeyValue, Put
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.log.imports.jobs import read_next_job
 from coengage.log.metadata.catalog import read_catalog
+from coengage.log.metadata.restore_state import read_restore_state
 from coengage.log.read.cut import read_newest_offset
 from coengage.log.read.retractions import read_retraction_offset
 from coengage.publication.polling import MAX_ACTIVE_POLL_INTERVAL
@@ -150,6 +151,8 @@ class JobScheduler:
     async def _observe_log(self) -> None:
         """The first build's delay counts from the first event, so that it doesn't restart with each leader."""
         offset, log_age = await read_newest_offset(self._leadership.etcd), 0.0
+        if await read_restore_state(self._leadership.etcd):  # A follower's first copy is incomplete.
+            return
         if offset and not self._schedule.has_observed_events:
             for segment in (await read_catalog(self._leadership.etcd)).history_segments[:1]:
                 log_age = max(time.time() - segment.acknowledged_at / 1000, 0)

@@ -14,6 +14,8 @@ from coengage.core.errors import UnavailableError
 from coengage.core.tasks import run_isolated
 from coengage.etcd.client import EtcdClient
 from coengage.etcd.membership import Registration, list_nodes
+from coengage.follow.follower import run_follower
+from coengage.follow.link import PrimaryLink
 from coengage.log.maintenance.schedule import run_maintenance
 from coengage.roles.controller.build_runner import BuildRunner
 from coengage.roles.controller.graph_file_monitor import GraphFileMonitor
@@ -74,12 +76,16 @@ async def _run_term(config: Config, leadership: Leadership, files: FileClient) -
         graphs = switch_driver.get_published_graphs() if switch_driver.history_complete else []
         return min((graph.log_offset for graph in graphs), default=0)
 
+    def get_version() -> int:
+        return current.version if (current := switch_driver.publication.current) else 0
+
     async def read_newest_aggregates() -> StoredAggregates | None:
         return await read_published_aggregates(leadership.etcd, switch_driver.get_published_graphs())
 
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leadership.renew_lease())
         tasks.create_task(switch_driver.run())
+        tasks.create_task(run_follower(config, leadership.etcd, files, PrimaryLink(config), get_version))
         tasks.create_task(
             run_maintenance(
                 config,

@@ -17,11 +17,11 @@ from coengage.log.metadata.losses import encode_loss, encode_recovery
 from coengage.log.metadata.status import read_storage_health
 from coengage.publication.records import PublicationState
 from coengage.publication.store import MARK_CHANGED, PUBLICATION_KEY, decode_optional, encode_record
+from coengage.publication.switch import compute_skipped_version
 from coengage.roles.storage.admission import Observation, can_recover, find_awaited_nodes
 from coengage.transport.cluster_clock import ClusterClock, ClusterTime
 from coengage.transport.files.client import FileClient
 
-SKIPPED_VERSION_COUNT = 1_000_000  # Per recovery. One version a minute takes almost two years to use them.
 _MAX_CLOCK_DIFFERENCE_MS = 120_000  # A recovery waits for as long as the clocks differ.
 _HEALTH_TIMEOUT = 10.0
 
@@ -47,12 +47,8 @@ def check_recovery(observation: Observation, given_up_indexes: Collection[int], 
 
 
 def skip_versions(publication: PublicationState, recovery_count: int, now_ms: int) -> PublicationState:
-    """Return `publication` with its current graph under a number above all that a lost history can have issued.
-
-    That history may include recoveries that no remaining disk knows. Each took over a second, so the Unix time in
-    microseconds has grown by more than they skipped. It stays below 2**53 until the year 2255.
-    """
-    version = max(publication.last_version + SKIPPED_VERSION_COUNT * recovery_count, 1000 * now_ms)
+    """Return `publication` with its current graph under a number above all that a lost history can have issued."""
+    version = compute_skipped_version(publication.last_version, now_ms, recovery_count)
     current = replace(publication.current, version=version) if publication.current else None
     return replace(publication, current=current, pending=None, switching=False, last_version=version)
 

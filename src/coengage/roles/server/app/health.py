@@ -12,6 +12,7 @@ from msgspec import Struct
 from coengage.config import Config
 from coengage.config.cluster import Role
 from coengage.etcd.membership import Members, NodeInfo, group_by_setting
+from coengage.follow.status import SiteStatus
 from coengage.log.metadata.catalog import MAX_SEGMENT_COUNT
 from coengage.log.metadata.restore_state import RestoreState
 from coengage.log.metadata.status import MERGED_DISK_FAULT, LogStatus, StorageHealth
@@ -54,6 +55,7 @@ class ClusterState:
     graph_age_seconds: float | None = None
     newest_offset: int = 0
     silent_shards: tuple[int, ...] = ()  # Their ready servers still have leases.
+    site: SiteStatus = field(default_factory=SiteStatus)
 
     @cached_property
     def nodes(self) -> list[NodeStatus]:
@@ -120,6 +122,9 @@ def describe_unserved_shards(current: VersionRecord | None, reports: list[Server
 
 
 def _check_log(state: ClusterState) -> Iterator[Problem]:
+    if state.site.successor and (refusal := state.site.describe_refusal()):
+        yield Problem(refusal, ("reads", "writes") if state.site.role == "retired" else ("writes",))
+    yield from map(Problem, state.site.list_problems(state.config))
     if state.restore:
         yield Problem(state.restore.describe_progress(), ("writes", "builds"))
     cluster, up_count = state.config.cluster, len(state.list_names("storage", "up"))

@@ -12,7 +12,7 @@ from coengage.log.imports.jobs import (
     read_job,
     start_job,
 )
-from coengage.log.metadata.restore_state import check_no_restore
+from coengage.log.metadata.read_only import check_writable
 from coengage.roles.server.app.context import ServerContext
 from coengage.roles.server.http.responses import HttpError
 
@@ -33,7 +33,7 @@ async def start_import(context: ServerContext, body: ImportRequest) -> ImportSta
         raise HttpError(409, "workers import into log.archive: set it on all nodes, or import without --on-workers")
     check_paths(body.paths, context.config.log.archive)
     create_read_options(body.options)
-    await check_no_restore(context.etcd)
+    await check_writable(context.etcd)
     return await start_job(context.etcd, JobInput(body, tuple(context.config.events.weights)))
 
 

@@ -158,6 +158,7 @@ def collect_cluster_metrics(status: Status) -> Iterator[Metric]:
     if hold or recent_graphs:
         yield from collect_newest_graph_metrics(hold.graph if hold else recent_graphs[-1])
     for name, description, value in (
+        ("follower_lag_seconds", "A follower's lag.", status.site.follow.lag_seconds if status.site.follow else None),
         ("graph_budget_scale", "Below 1 if the build was cut to meet its deadline.", status.budget_scale),
         ("graph_events", "Distinct events in the current version.", status.event_count),
         ("graph_retained_share", "The share of the read events within the event budget.", status.retained_share),

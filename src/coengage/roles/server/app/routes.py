@@ -4,7 +4,9 @@ from coengage.core.results import RecommendationBatch, Recommendations, SimilarI
 from coengage.events.decoding import JSON_MEDIA_TYPE, describe_event_bodies
 from coengage.events.item_decoding import MAX_ITEM_BODY_BYTES, describe_item_bodies
 from coengage.events.schema import MAX_BODY_BYTES
+from coengage.follow.messages import FOLLOW_PATH
 from coengage.roles.server.app import event_routes as events
+from coengage.roles.server.app import follow_routes as follow
 from coengage.roles.server.app import import_routes as imports
 from coengage.roles.server.app import item_routes as items
 from coengage.roles.server.app import monitoring_routes as monitoring
@@ -88,6 +90,8 @@ ROUTES = (
         error_statuses=(404, 409, 410),
         response_types={versions.FILE_MEDIA_TYPE: bytes},
     ),
+    Route("POST", FOLLOW_PATH, ADMIN, follow.follow_log, is_documented=False),
+    Route("POST", "/v1/promote", ADMIN, follow.promote_follower, status=202, error_statuses=(409,)),
     Route("GET", "/v1/status", ANY_KEY, monitoring.get_status),
     Route("POST", "/v1/nodes/remove", ADMIN, monitoring.remove_down_node),
     Route("POST", "/v1/recover", ADMIN, monitoring.recover_storage, error_statuses=(409,)),

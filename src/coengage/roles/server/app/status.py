@@ -6,11 +6,13 @@ import functools
 import time
 from typing import Annotated
 
+import msgspec
 from msgspec import Meta, Struct
 
 from coengage.core.errors import UnavailableError
 from coengage.core.manifest import RetainedEvents, RowTotals, VersionMemory
 from coengage.etcd.membership import probe_unconfirmed_nodes, read_members
+from coengage.follow.status import SiteStatus, read_site_status
 from coengage.log.metadata.restore_state import read_restore_state
 from coengage.log.metadata.status import LogStatus, combine_log_status, read_log_status, read_storage_health
 from coengage.log.read.cut import read_newest_offset
@@ -65,6 +67,7 @@ class Status(Struct, kw_only=True):
     leader: Annotated[str | None, Meta(description="The leading controller.")]
     event_types: Annotated[list[str], Meta(description="The types that any running server accepts.")]
     newest_offset: Annotated[int, Meta(description="Every event that is saved later has a higher offset.")] = 0
+    site: SiteStatus = msgspec.field(default_factory=SiteStatus)
     log: LogStatus | None
     build: BuildStatus
     nodes: list[NodeStatus]
@@ -97,6 +100,8 @@ def set_health_fields(status: Status, state: ClusterState) -> None:
     for problem in reversed(problems):  # The first problem that stops an operation is its cause.
         for operation in problem.stopped_operations:
             setattr(status, operation, Availability(False, problem.text))
+    if refusal := state.site.describe_refusal():
+        status.writes = Availability(False, refusal)
 
 
 @functools.cache
@@ -107,12 +112,13 @@ def _get_transport(context: ServerContext) -> PeerTransport:
 async def read_cluster_status(context: ServerContext) -> Status:
     etcd, config = context.etcd, context.config
     try:
-        controller, members, log, restore, newest_offset = await asyncio.gather(
+        controller, members, log, restore, newest_offset, site = await asyncio.gather(
             read_status(etcd),
             read_members(etcd),
             read_log_status(etcd),
             read_restore_state(etcd),
             read_newest_offset(etcd),
+            read_site_status(etcd),
         )
     except UnavailableError as error:
         raise UnavailableError(
@@ -140,6 +146,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
         leader=controller.leader,
         event_types=list(dict.fromkeys(event_types)),
         newest_offset=newest_offset,
+        site=site,
         log=log,
         build=controller.build,
         nodes=[],
@@ -149,6 +156,7 @@ async def read_cluster_status(context: ServerContext) -> Status:
     state = ClusterState(config, controller, members, log, restore, status.stale, status.pool_degraded, storage_health)
     state = dataclasses.replace(state, degradation_cause=context.get_degradation_cause(), silent_shards=silent_shards)
     state = dataclasses.replace(state, graph_age_seconds=status.graph_age_seconds, newest_offset=newest_offset)
+    state = dataclasses.replace(state, site=site)
     set_health_fields(status, state)
     return status
 

@@ -71,6 +71,8 @@ class LiveFeed:
             yield "the log no longer has some deletions or events after this version's cut"
         elif loaded.is_lagging() and self._impressions and self._impressions.applied_at < self._applied_at:
             yield "the impressions of events.seen_durations are not yet read from the log"
+        elif loaded.is_lagging() and loaded.get_log_lag() <= loaded.max_lag:
+            yield f"this cluster's log trails that of the primary by over serving.pool_max_lag={loaded.max_lag:g} s"
         elif loaded.is_lagging():
             yield f"the log is applied over serving.pool_max_lag={loaded.max_lag:g} s late"
         if live.status.has_unknown_types:
@@ -121,10 +123,11 @@ class LiveFeed:
         self._writer.tables.is_obsolete = chunk.is_obsolete
         self._writer.set_clock(self._clock.get_time_ms())
         await self.exchange.finish_read(chunk.offset, read_at)
+        self._loaded.set_copy_lag(chunk.copy_lag)
         # An obsolete version counts as lagging, so that its reads go to other servers or get the flag.
         self._applied_at = max(read_at - 2 * self._loaded.max_lag, 1e-9) if chunk.is_obsolete else read_at
         self._publish_applied_time()
-        self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - read_at))
+        self._previous_read_ms = self._clock.get_time_ms() - int(1000 * (read_clock() - read_at + chunk.copy_lag))
 
     def _publish_applied_time(self) -> None:
         """The version lags while the server's impressions do."""

@@ -60,7 +60,8 @@ class Retriever:
         if snapshot := self.get_snapshot(min_version):
             return snapshot
         is_confirmed = await self._confirm_version()
-        state = self.serving_state.read()
+        if (state := self.serving_state.read()).get_role() == "retired":
+            state.check_primary()
         if state.version not in self.versions:
             raise UnavailableError("no graph version is ready on this server yet")
         if min_version is not None and state.version < min_version:
@@ -91,7 +92,7 @@ class ServingSnapshot:
         loaded, stale_after = self.loaded, self._retriever.config.stale_after
         lag = max(loaded.get_log_lag(), 0.0 if envelope.pool_degraded else loaded.get_pool_lag())
         fresh_seconds = math.inf if envelope.stale else stale_after - self.state.get_age()
-        return min(self.state.lease_deadline - read_clock(), fresh_seconds, loaded.max_lag - lag)
+        return min(self.state.lease_deadline - read_clock(), fresh_seconds, loaded.get_allowed_lag() - lag)
 
     def check_staleness(self) -> bool:
         """Return whether responses are stale, or raise UnavailableError if the policy refuses them."""

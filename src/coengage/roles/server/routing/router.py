@@ -15,6 +15,7 @@ from coengage.core.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
+from coengage.core.write_ids import ROLE_HEADER
 from coengage.roles.server.batching.batcher import Batcher
 from coengage.roles.server.http.access import AccessPolicy
 from coengage.roles.server.http.connection import Admission, HttpConnection
@@ -32,6 +33,7 @@ from coengage.roles.server.runtime.metrics import UNKNOWN_ROUTE, Counter, Shared
 from coengage.roles.server.runtime.request_log import SLOW_SECONDS, log_response
 
 _IGNORED_BODY = Admission(body_limit=32 << 10, is_read=True)
+_ROLE_HEADER_NAME = ROLE_HEADER.lower().encode()
 
 
 @dataclass
@@ -49,9 +51,18 @@ class Router:
     def admit_request(self, request: HttpRequest) -> Admission:
         route = self.routes.find_route(request)
         self.access.check_access(route.scopes if route else ANY_KEY, request.headers)
+        self._check_role(route, request)
         if route and route.method == "POST":
             return Admission(route.body_limit, is_read=not route.is_write())
         return _IGNORED_BODY
+
+    def _check_role(self, route: Route | None, request: HttpRequest) -> None:
+        """This only spares a write its upload: the conditions of its commit decide."""
+        state = self.retriever.serving_state.read()
+        is_ingest = route is not None and route.runner == "ingest"
+        # A replaced primary answers its clients' reads until the successor can.
+        if is_ingest or (_ROLE_HEADER_NAME in request.headers and state.get_role() != "replaced"):
+            state.check_primary()
 
     def handle_request(self, request: HttpRequest, connection: HttpConnection, sequence: int) -> None:
         route = self.routes.get_route(request)
@@ -81,7 +92,7 @@ class Router:
             self.access.check_access(route.scopes, request.headers)
         except (AuthenticationError, PermissionDeniedError):
             return False
-        request.access_headers = self.access.list_read_headers(request.headers)
+        request.access_headers = (*self.access.list_read_headers(request.headers), _ROLE_HEADER_NAME)
         return True
 
     def record_refusal(self, request: HttpRequest | None, error: CoengageError) -> None:

@@ -22,6 +22,7 @@ from coengage.publication.handover import is_handover_pending
 from coengage.publication.lease import VersionLease
 from coengage.publication.polling import IDLE_POLL_INTERVAL, MIN_POLL_INTERVAL, SWITCH_DELAY, get_active_poll_interval
 from coengage.publication.records import PublicationState, ServerReport, Snapshot
+from coengage.publication.site_role import SiteRole
 from coengage.publication.store import MARK_CHANGED, REPORTS_PREFIX, SnapshotReader, encode_record
 from coengage.roles.server.runtime.pacing import Pacer
 from coengage.roles.server.versions.allocator import SharedFileAllocator
@@ -70,7 +71,10 @@ class VersionReconciler:
         self._instance = uuid.uuid4().hex
         self._lease = VersionLease[asyncio.Future[bool]](self._instance)
         self._report = ServerReport(config.node.name, config.node.address, zone=config.node.zone)
-        self._snapshot = Snapshot()
+        self._snapshot = Snapshot(
+            site=SiteRole("follower" if config.log.follow else "primary")
+        )  # Until the first read.
+        shared.write(ServingState().replace_role(self._snapshot.site))
         self._changed_at = read_clock()
         self._cut_times = self._files.load_cut_times()
         self._kept_builds: set[str] | None = None
@@ -89,7 +93,7 @@ class VersionReconciler:
                 self._tasks.create_task(self._prefetcher.run())
                 await self._poll_snapshots()
         finally:
-            self._shared.write(ServingState())
+            self._shared.write(ServingState().replace_role(self._snapshot.site))
             self._transfers.close()
             await self._loader.release_standby()
 
@@ -162,7 +166,8 @@ class VersionReconciler:
     def _get_poll_interval(self) -> float:
         publication = self._snapshot.publication
         current = self._versions.get_load_states().get(publication.current.version) if publication.current else None
-        if publication.pending or (current and current.phase == "mapped") or not self._is_connected:
+        is_promoting = self._snapshot.site.role == "follower" and self._snapshot.site.min_version
+        if publication.pending or (current and current.phase == "mapped") or is_promoting or not self._is_connected:
             return get_active_poll_interval(len(self._snapshot.reports), read_clock() - self._changed_at)
         return get_aligned_delay(IDLE_POLL_INTERVAL)
 
@@ -190,8 +195,10 @@ class VersionReconciler:
             cut_clock_time = self._cut_times[graph.build_id]
             state = ServingState(version, self._lease.deadline, cut_clock_time, graph.cut_time_ms / 1000)
             self._has_served = True
-        self._shared.write(state)
+        is_retired = self._snapshot.site.role == "retired"
+        self._shared.write((ServingState() if is_retired else state).replace_role(self._snapshot.site))
         report = replace(self._report, load_states=load_states, acknowledged_version=self._lease.acknowledged_version)
+        report = replace(report, is_retired=is_retired)
         if report != self._report:
             self._report = report
             self._report_outdated.set()

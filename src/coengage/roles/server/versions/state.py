@@ -5,11 +5,14 @@ import struct
 import time
 import zlib
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from coengage.core.clock import read_clock
+from coengage.core.errors import NotPrimaryError
+from coengage.publication.site_role import MAX_URL_BYTES, Role, SiteRole, describe_role
 
-_FIELDS = struct.Struct("<qddd?7x")
+_FIELDS = struct.Struct(f"<qddd?B6x{MAX_URL_BYTES + 1}p7x")
+_ROLES: tuple[Role, ...] = get_args(Role)
 
 
 class ServingState(NamedTuple):
@@ -18,6 +21,19 @@ class ServingState(NamedTuple):
     cut_clock_time: float = 0.0
     cut_unix_time: float = 0.0
     is_between_versions: bool = False  # It has served a version, and lacks the current one. It forwards its reads.
+    role_index: int = 0
+    successor_url: bytes = b""
+
+    def replace_role(self, site: SiteRole) -> "ServingState":
+        return self._replace(role_index=_ROLES.index(site.role), successor_url=site.successor_url.encode())
+
+    def get_role(self) -> Role:
+        return _ROLES[self.role_index]
+
+    def check_primary(self) -> None:
+        if (role := self.get_role()) != "primary":
+            url = self.successor_url.decode()
+            raise NotPrimaryError(describe_role(role, url), url or None)
 
     def has_lease(self) -> bool:
         return read_clock() < self.lease_deadline

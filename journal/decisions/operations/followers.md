@@ -1,0 +1,65 @@
+# Followers and their promotion
+
+## Problem
+
+Release 0.5.1 has one cluster. Every release needs a full stop, the loss of a region needs a restore of the last backup, and graph
+settings can't be compared on live traffic. A follower, which is a whole cluster that copies another's log, answers all three.
+Nodes of different releases still never talk to each other: only one route and the segment formats must stay readable.
+
+## The copy
+
+**The primary sends stored blocks, and decodes nothing.** It reads the catalog after the follower's cursors, and returns the blocks of
+the next segments. A segment or bundle above 32 MiB is sent by ranges of slots, so a cursor is an offset, an end offset and a slot. Rows
+are selected by their offsets, so a merge or a move to the archive between two requests changes nothing.
+
+**Offsets can't carry over.** They are etcd revisions, and cuts, tails and garbage collection compare them with the local revision. So a
+copy is an ordinary commit. Three rules depend on offsets:
+
+| Rule | Solution |
+| --- | --- |
+| The last hide or attribute wins | Each stream is copied in order. |
+| A deletion removes the user's earlier events | Deletions are copied first. The follower keeps the tombstones with the primary's offsets in memory, and filters events by them, as a restore does. |
+| A retraction names a range of offsets | Each copied event has a column with its offset on the primary, and the copied retraction names that column. |
+
+Options for retractions that we rejected, without building them:
+
+- One local commit per commit of the primary, and a table of offsets. The table grows by a million entries a day, and a catch-up reads merged
+  segments, which hold thousands of offsets.
+- Translating offsets to acknowledgement times. Concurrent commits share milliseconds, and their times are not in offset order.
+- Retracting whole local commits, and copying their other events again. An undo then needs a mapping with several values.
+
+The column also removes the order between retractions and events. So retractions, deletions and hides pass any backlog, and live events pass
+imports on workers. Its name has the primary's cluster ID. A later follower keeps only the columns that some retraction names.
+The price: a follower can't tell from a descriptor which segments a copied retraction covers, so its next build rereads the log.
+
+One request's events become one Parquet segment, because packed blocks have one time for all rows. It is an unmerged segment, so tails, merges
+and erasure needed no change. Until the first complete copy, the cluster has a restore's key: it publishes nothing, and archives at once.
+
+**Polling, not long polling.** The follower dates a copy by the time at which it sent the request, on its own clock. That costs half a round trip
+of the lag's budget, and makes the flags independent of the skew between two regions' clocks.
+
+## Promotion
+
+The plan was a promotion count in the high bits of a version. But `coengage recover` already jumps to the Unix time in microseconds, which
+takes 51 of the 53 bits. A promotion now uses the same rule. The old primary counts up by one, so its publications need no freeze.
+
+The plan also published the new version during the freeze. A publication replays the live state, which can take minutes, so it now comes first.
+
+A freeze is a key with a lease of 5 s. If the follower dies, the primary resumes by itself. The handover replaces that key by a permanent one, on
+the condition that it is still the freeze that preceded the follower's last complete copy. The follower accepts writes when a response shows the
+handover, whatever it remembers, so no crash leaves the two in disagreement. Between the handover and the end of its reads, the old primary
+flags them like a follower with a cut link.
+
+A client that lists both clusters would read from whichever has the higher version, and could never return to the other. We considered a probe
+before the first call, a range of versions for followers, and a second parameter of the client. A request header costs a single cluster
+nothing, and covers the routes without a version.
+
+## Measurements
+
+On a busy machine, an event takes 0.1 µs to decode and 0.75 µs to encode as Parquet, so four threads encode the blocks.
+
+## Limits
+
+- One process copies, so its rate bounds the first copy. It shares the controller's interpreter with the build scheduler.
+- An import's part is at least one slot of a bundle. For the largest bundles that is a million events, for which hides wait. Responses are then flagged.
+- A return of the primary to disk snapshots is detected only while its revision is below the follower's cursor.
