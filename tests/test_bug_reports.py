@@ -21,6 +21,7 @@ from coengage.events.tables import read_event_table
 from coengage.retrieval.requests import SOURCE_BITS
 from tests.support.allocations import trace_allocations
 from tests.support.cluster import COMMAND, LocalCluster
+from tests.support.delaying_proxy import DelayingProxy
 from tests.support.sample_events import generate_group_events
 from tests.support.waiting import wait_until
 
@@ -103,16 +104,23 @@ def test_interrupted_import_can_be_run_again(cluster, client, tmp_path):
             pa.table({"user_id": [f"imported-{part}"] * 5, "item_id": range(5)}), tmp_path / f"{part}.parquet"
         )
 
-    def read_saved_count():
-        metrics = httpx.get(f"{cluster.url}/metrics", trust_env=False).text
-        return metrics.split("\ncoengage_saved_events_total ")[1].split()[0]
+    saved_batches = []
 
-    saved_count = read_saved_count()
-    with subprocess.Popen([*COMMAND, "import", tmp_path, "--url", cluster.url], stderr=subprocess.PIPE) as process:
-        wait_until(lambda: read_saved_count() != saved_count, "the first batch")
-        process.send_signal(signal.SIGINT)
+    class InterruptingProxy(DelayingProxy):
+        def send_request(self, request):
+            response = super().send_request(request)
+            if request[1].startswith("/v1/events?") and response[0] == 200:
+                saved_batches.append(request)
+                if saved_batches[0] is request:  # The import can't end before it has this response.
+                    process.send_signal(signal.SIGINT)
+            return response
+
+    with (
+        InterruptingProxy(cluster.url) as proxy,
+        subprocess.Popen([*COMMAND, "import", tmp_path, "--url", proxy.url], stderr=subprocess.PIPE) as process,
+    ):
         assert b"Traceback" not in process.stderr.read()
-    assert process.returncode, "the import finished before SIGINT"
+    assert process.returncode and 0 < len(saved_batches) < 100
     assert cluster.run_command("import", tmp_path)["accepted"] == 500
     assert client.build()["event_count"] == event_count + 500
 
