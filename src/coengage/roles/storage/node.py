@@ -76,6 +76,7 @@ async def run_node(config: Config) -> None:
         async with service, asyncio.TaskGroup() as tasks:
             await outside_node.wait_until_admitted()
             tasks.create_task(outside_node.restart_after_removal())
+            tasks.create_task(changer.run())
             if merged_directory:
                 tasks.create_task(merged_disk_monitor.run())
             for work in (disk_monitor.run(), repairer.run(), member.run(), clock.run(), trim_heap_periodically()):
@@ -83,6 +84,5 @@ async def run_node(config: Config) -> None:
             await member.supervisor.is_serving.wait()
             await repairer.has_caught_up.wait()
             remove_obsolete_files(disk.directory)
-            tasks.create_task(changer.run())
             tasks.create_task(run_leaderless_merges(config, etcd, files, LEADER_KEY))
             await Registration(etcd, config, "storage", get_disk_fault).run()
