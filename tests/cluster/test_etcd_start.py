@@ -17,6 +17,7 @@ from coengage.roles.storage.etcd_disk import EtcdDisk
 from coengage.roles.storage.etcd_process import MemberStoppedError, StartMode, raise_on_exit, run_etcd
 from coengage.roles.storage.etcd_verification import LogVerifier
 from coengage.roles.storage.etcd_wal import read_log_position
+from coengage.roles.storage.voters import VoterRecord
 from coengage.transport.addresses import ETCD_PEER_PORT_OFFSET, bind_port
 from coengage.transport.files.disk_health import DiskMonitor
 from tests.support.cluster_storage import StorageCluster, connect_to_member, read_values
@@ -111,3 +112,17 @@ def test_state_file_of_release_0_5_0_is_read_and_extended(config):
     EtcdDisk(config).set_damage("cause")
     disk = EtcdDisk(config)
     assert (disk.record.excluded, disk.damage) == ({2}, "cause")
+
+
+@pytest.mark.parametrize(
+    ("record", "is_outdated"),
+    [
+        (VoterRecord(recovery_count=1), False),
+        (VoterRecord(recovery_count=1, change_count=1), True),
+        (VoterRecord(change_count=1), False),
+        (VoterRecord(change_count=3, addresses=("a:1", "b:1"), set_version=(0, 3)), True),
+    ],
+)
+def test_sole_member_is_outdated_after_a_missed_recovery_or_switch(config, record, is_outdated):
+    EtcdDisk(config).adopt_record(record)
+    assert bool(EtcdDisk(config).damage) == is_outdated

@@ -51,6 +51,12 @@ def test_node_copies_the_segments_before_it_joins_a_quorum():
     assert decide([9, 9, 9], has_quorum=True, has_segments=True).action is Action.START
 
 
+def test_log_from_before_a_change_of_the_set_is_discarded():
+    record = VoterRecord(change_count=3, addresses=("a:1", "b:1", "c:1"), set_position=LogPosition(2, 8))
+    assert decide([7, 9, 9], record, has_quorum=True, has_segments=True).action is Action.DISCARD_LOG
+    assert decide([8, 9, 9], record, has_quorum=True, has_segments=True).action is Action.START
+
+
 def test_fault_schedules_lose_no_write_and_end_with_all_members():
     with multiprocessing.get_context("spawn").Pool(2) as pool:
         counts = sum(pool.map(run_schedules, [range(start, SCHEDULE_COUNT, 3) for start in range(3)]), Counter())
@@ -95,13 +101,6 @@ MUTATIONS = {
 }
 # The same, with a schedule that shows the violation.
 CHANGE_MUTATIONS = {
-    "discard a log of an earlier set": (
-        admission,
-        "if record.is_obsolete(own_state.position)",
-        "if False",
-        522,
-        "stuck",
-    ),
     "admit by the smaller set": (admission, " - {self.uncertain_index}", "", 515, "lost"),
     "an uncertain node needs its log": (admission, "if has_member and ", "if ", 67, "excluded"),
     "remove a leaving member": (voters, "if leaving is not None and leaving in members", "if False", 4, "outside"),

@@ -343,7 +343,8 @@ class Simulation:
         if record.version > node.disk.record.version:
             node.snapshots.append(node.disk)
             has_recovered = record.recovery_count > node.disk.record.recovery_count
-            node.disk = node.disk._replace(record=record)
+            is_outdated = node.disk.record.has_missed_recovery(record)
+            node.disk = Disk(record) if is_outdated else node.disk._replace(record=record)
             if has_recovered or (node.is_voting and node.index in record.nonvoters):
                 self.start_process(node)
 
@@ -517,14 +518,14 @@ class ChangeSimulation(Simulation):
         super().inject_fault(self.random.choice([*candidates, node]))
 
     def can_lose_disk(self, node, disk):
-        """Only a minority of the current set may be lost, and of any earlier set that a disk still has."""
+        """A minority or one of two may be lost: of the current set, and of any earlier one that a disk still has."""
         record = self.committed.record
         records = [disk.record, *(peer.disk.record for peer in self.nodes if peer.is_lost)]
         sets = {other.get_indexes(self.node_count) for other in (record, *records)}
         if record.change:
             sets.add(record.get_indexes(self.node_count) - {record.change.leaving_index})
         lost_indexes = {node.index, *record.outside, *(peer.index for peer in self.nodes if peer.is_lost)}
-        return all(len(indexes & lost_indexes) < compute_majority(len(indexes)) for indexes in sets)
+        return all(len(indexes & lost_indexes) < len(indexes) / 2 + (len(indexes) == 2) for indexes in sets)
 
     def list_peers(self, node):
         record = node.disk.record

@@ -39,7 +39,8 @@ So the stall needs the buffer to fill in the 5 s before the exclusion, which hap
 
 **The fix:** before it records an exclusion, a storage node opens that stream itself, on the leader's peer port. etcd replaces a stream by a newer connection as soon as no write is
 blocked, so the first byte on the new one proves that, and closing it leaves nothing to block. The wait moves out of etcd's apply loop. After 8 MiB, the removal then took 0.03 and 0.04 s,
-against 4.5 and 4.1 s in alternating runs. The route is internal to etcd, so a failure only skips the step. We did not try a transfer of the leadership, which drops proposals itself.
+against 4.5 and 4.1 s in alternating runs. Through a whole exclusion, with 1 MiB written 10 s after the pause, the slowest write took 0.08, 0.05 and 0.07 s, against 1.4, 1.9 and 0.09 s.
+`benchmarks.storage_faults` was not repeated. The route is internal to etcd, so a failure only skips the step. We did not try a transfer of the leadership, which drops proposals itself.
 
 ### At 463,000 events/s
 

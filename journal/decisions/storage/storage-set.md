@@ -51,8 +51,13 @@ rest, so we didn't build that. The price is the one long gap below.
 | A recovery forgets a removal | 1 of 3,000: an even set committed on a minority | It stays if the member is gone. |
 | A switch continues after a recovery | 1 of 4,000 stuck: it blocked the exclusion of the abandoned nodes, which it needed | A recovery undoes a switch that has not removed a member. |
 
-4,000 schedules of the final rules had 3,841 completed changes, 111,497 faults and 16,325 lost disks, and lost no write. Four mutations fail in them. Two others
-survived 2,500 schedules each, so those rules rest on reasoning: no lagging member starts beside one with an obsolete log, and a new node starts excluded.
+10,000 further schedules lost two writes. One had lost two disks of four, which is no minority, so the model was wrong. The other had no change of the set, and
+0.5.1 has that fault too: a disk from the history that `recover` had given up returned with a higher term, and won the next restart. A node that has missed a
+recovery now discards its log.
+
+12,000 schedules of the final rules had 11,490 completed changes, 336,030 faults and 48,281 lost disks, and lost no write. They
+called `recover` 67 times after their last fault. Three mutations fail in them. Three others survived 2,500 schedules each, so those rules rest on reasoning: an obsolete log is discarded, no lagging
+member starts beside one, and a new node starts excluded.
 
 ## How processes learn the set
 

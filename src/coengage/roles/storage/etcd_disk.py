@@ -19,7 +19,7 @@ from coengage.roles.storage.etcd_process import get_etcd_directory
 from coengage.roles.storage.etcd_wal import read_log_position
 from coengage.roles.storage.voters import VoterRecord
 
-OUTDATED_SET_DAMAGE = "etcd has run with an earlier storage set"
+OUTDATED_DAMAGE = "etcd's log predates a change of the storage set, or a recovery"
 MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
 
 
@@ -59,7 +59,8 @@ class EtcdDisk:
             # A sole member takes part in each switch. If it has missed one, its disk is old, and it has elected itself.
             is_sole = self.set_indexes == {self.find_index(self._own_address)} and not self.record.switching_change
             is_outdated = is_sole and record.get_indexes(len(self.addresses)) != self.set_indexes
-            self._update_state(record=record, damage=OUTDATED_SET_DAMAGE if is_outdated else self.damage)
+            is_outdated |= self.record.has_missed_recovery(record)
+            self._update_state(record=record, damage=OUTDATED_DAMAGE if is_outdated else self.damage)
             self._storage_nodes.adopt_set(self.get_storage_set(record))
 
     @property

@@ -17,7 +17,7 @@ from coengage.core.tasks import cancel_tasks, create_task_group, wait_for_event
 from coengage.etcd.cluster_creation import assign_copy_id
 from coengage.etcd.poll_timing import get_aligned_delay
 from coengage.roles.storage.etcd_admin import EtcdAdmin
-from coengage.roles.storage.etcd_disk import OUTDATED_SET_DAMAGE, EtcdDisk
+from coengage.roles.storage.etcd_disk import OUTDATED_DAMAGE, EtcdDisk
 from coengage.roles.storage.etcd_hashes import (
     REVISION_DAMAGE,
     Verdict,
@@ -153,7 +153,7 @@ class EtcdSupervisor:
             with contextlib.suppress(UnavailableError, OSError):
                 reports = (await self._peers.collect_reports()).values()
                 record = self._disk.record
-                self._check_storage_set()
+                self._check_outdated_log()
                 if self._peers.own_index in record.nonvoters:
                     raise MemberStoppedError("the other storage nodes have excluded this one")
                 counts = collections.Counter(
@@ -171,9 +171,9 @@ class EtcdSupervisor:
                     await self._peers.collect_reports()  # Spreads the new record.
             await asyncio.sleep(get_aligned_delay(_PEER_POLL_INTERVAL))
 
-    def _check_storage_set(self) -> None:
-        if self._disk.damage == OUTDATED_SET_DAMAGE:
-            raise CorruptFileError(OUTDATED_SET_DAMAGE)
+    def _check_outdated_log(self) -> None:
+        if self._disk.damage == OUTDATED_DAMAGE:
+            raise CorruptFileError(OUTDATED_DAMAGE)
 
     async def _monitor_member(self) -> NoReturn:
         verifier, failed_count = LogVerifier(self._disk.directory), 0
@@ -213,11 +213,11 @@ class EtcdSupervisor:
             try:
                 await asyncio.to_thread(verifier.verify_files, int(status.get("raftAppliedIndex", 0)))
             except CorruptFileError as error:
-                self._check_storage_set()
+                self._check_outdated_log()
                 self._disk.set_damage(str(error))
                 await self._stop_if_dispensable(error)
             else:
-                self._check_storage_set()
+                self._check_outdated_log()
                 self._disk.set_damage("")
         if has_quota_alarm(status) or self._quota_fault:  # An interrupted `reclaim_space` is repeated.
             self._quota_fault = _QUOTA_FAULT
@@ -228,8 +228,8 @@ class EtcdSupervisor:
         record, _ = await self._admin.read_record(self._own_member)
         self._quota_fault = ""
         if record.set_version < known_record.set_version and record.recovery_count == known_record.recovery_count:
-            self._disk.set_damage(OUTDATED_SET_DAMAGE)
-        self._check_storage_set()
+            self._disk.set_damage(OUTDATED_DAMAGE)
+        self._check_outdated_log()
         can_stop = len(self._disk.set_indexes) > 2  # One of two members must vote for its own removal.
         if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version and can_stop:
             raise MemberStoppedError("the other storage nodes are excluding this one")

@@ -81,6 +81,10 @@ class VoterRecord(msgspec.Struct, frozen=True):
         """The term alone doesn't show it, because a member with an earlier set may have elected itself."""
         return 0 < position.entry_index < self.set_position.entry_index or LogPosition() < position < self.set_position
 
+    def has_missed_recovery(self, newer: "VoterRecord") -> bool:
+        """A log beside this record may then belong to the history that was given up, and have a higher term."""
+        return newer.recovery_count > self.recovery_count and not newer.is_uncommitted_recovery
+
     def is_changing(self, node_index: int) -> bool:
         return self.change is not None and node_index in (self.change.joining_index, self.change.leaving_index)
 
