@@ -10,7 +10,7 @@ import pytest
 from coengage.roles.storage import admission, voters
 from coengage.roles.storage.admission import Action, MemberState, Observation, decide_action
 from coengage.roles.storage.etcd_wal import LogPosition
-from coengage.roles.storage.voters import VoterRecord
+from coengage.roles.storage.voters import Member, SetChange, VoterRecord
 from tests.support.storage_simulation import ChangeSimulation, run_schedules
 
 SCHEDULE_COUNT, CHANGE_SCHEDULE_COUNT = 2000, 400
@@ -55,6 +55,19 @@ def test_log_from_before_a_change_of_the_set_is_discarded():
     record = VoterRecord(change_count=3, addresses=("a:1", "b:1", "c:1"), set_position=LogPosition(2, 8))
     assert decide([7, 9, 9], record, has_quorum=True, has_segments=True).action is Action.DISCARD_LOG
     assert decide([8, 9, 9], record, has_quorum=True, has_segments=True).action is Action.START
+
+
+@pytest.mark.parametrize(
+    ("third_state", "must_stop"), [(None, False), ((9, False), False), ((0, False), True), ((9, True), True)]
+)
+def test_leaving_member_votes_while_the_quorum_needs_it(third_state, must_stop):
+    record = VoterRecord(removal=Member(0, 7, True), change=SetChange(None, 0, "switching"))
+    states = {
+        index: MemberState(record, LogPosition(2, state[0]), is_running=state[1])
+        for index, state in enumerate([(9, True), (9, True), third_state])
+        if state
+    }
+    assert admission.must_stop_for_removal(Observation(3, 0, states)) == must_stop
 
 
 def test_fault_schedules_lose_no_write_and_end_with_all_members():

@@ -422,7 +422,10 @@ class Simulation:
             states = yield from self.collect_states(node)
             yield from self.advance_exclusions(node, set(range(len(self.nodes))) - states.keys())
             entry, record = self.commit_entry(node), node.disk.record
-            if entry and entry.record.is_removing(node.index) and len(record.get_indexes(self.node_count)) > 2:
+            observation = self.admission.Observation(
+                self.node_count, node.index, states | {node.index: self.get_state(node)}
+            )
+            if entry and entry.record.is_removing(node.index) and self.admission.must_stop_for_removal(observation):
                 self.start_process(node)
             is_outside = node.index in record.outside and node.index != record.find_uncertain_index(self.node_count)
             if is_outside or (not entry and record.is_obsolete(node.disk.position)):

@@ -230,6 +230,18 @@ def can_remove_member(record: VoterRecord, position: LogPosition, states: States
     return record.removal is not None and _is_synced(record, running_states, majority, record.removal.node_index)
 
 
+def must_stop_for_removal(observation: Observation) -> bool:
+    """Return whether the own member, which is being removed, must stop. A node without a log can then start.
+
+    A leaving node is intact, so it keeps voting for as long as the others can't remove it. One of two always does.
+    """
+    if len(observation.record.get_indexes(observation.node_count)) <= 2:
+        return False
+    can_remove = len(observation.running_indexes) >= observation.removal_majority
+    has_empty_node = any(not (state.has_log or state.is_running) for state in observation.voters.values())
+    return can_remove or has_empty_node or not observation.record.switching_change
+
+
 def can_stop_during_removal(observation: Observation) -> bool:
     """Return whether the quorum would form again by itself if the own, damaged member stopped during an exclusion.
 

@@ -16,6 +16,7 @@ from coengage.core.identity import process_membership
 from coengage.core.tasks import cancel_tasks, create_task_group, wait_for_event
 from coengage.etcd.cluster_creation import assign_copy_id
 from coengage.etcd.poll_timing import get_aligned_delay
+from coengage.roles.storage.admission import must_stop_for_removal
 from coengage.roles.storage.etcd_admin import EtcdAdmin
 from coengage.roles.storage.etcd_disk import OUTDATED_DAMAGE, EtcdDisk
 from coengage.roles.storage.etcd_hashes import (
@@ -230,6 +231,7 @@ class EtcdSupervisor:
         if record.set_version < known_record.set_version and record.recovery_count == known_record.recovery_count:
             self._disk.set_damage(OUTDATED_DAMAGE)
         self._check_outdated_log()
-        can_stop = len(self._disk.set_indexes) > 2  # One of two members must vote for its own removal.
-        if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version and can_stop:
-            raise MemberStoppedError("the other storage nodes are excluding this one")
+        if record.is_removing(self._peers.own_index) and record.version >= self._disk.record.version:
+            reports = await self._peers.collect_reports(needs_position=True)
+            if must_stop_for_removal(self._peers.create_observation(reports)):
+                raise MemberStoppedError("the other storage nodes are excluding this one")
