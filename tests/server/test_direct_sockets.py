@@ -264,6 +264,7 @@ def test_whatever_matches_has_the_same_meaning_for_the_parser(encode, encoded_id
         (FIRST_GET, encode_recommendation("a", count="$")),
         (FIRST_GET, encode_recommendation("a", count="100$")),
         (FIRST_POST, encode_post('"a$n"')),
+        *((FIRST_LISTS, encode_lists(f'"{"x" * size}$n1234567"')) for size in (0, 7, 8, 247, 248, 255, 256)),
         (FIRST_POST, encode_post('"a"', count=f"{2**64 // 10}$")),
         (FIRST_POST, FIRST_POST.replace(b"Length: 43", b"Length: 4$") * 2),
         *((FIRST_POST, encode_post(text)) for text in ("$1", "-$", "-$" + "9" * 18)),

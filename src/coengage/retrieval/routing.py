@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coengage.events.schema import MAX_ID_BYTES
-from coengage.index.encoded_ids import ID_HEADER_SIZE, MAX_ENCODED_SIZE, copy_id, hash_id, write_id
+from coengage.index.encoded_ids import ID_HEADER_SIZE, MAX_ENCODED_SIZE, copy_id, hash_id, needs_escape, write_id
 from coengage.index.formats import ROW_PADDING
 from coengage.jit.arrays import as_uint16, copy_elements, define_cast, define_view
 from coengage.jit.intrinsics import compile_entry, compile_helper
@@ -103,11 +103,17 @@ def pack_requests(requests: Sequence[bytes | Request], buffers: list[Bytes]) -> 
 
 @compile_helper
 def _encode_list(target: Bytes, packed_ids: Bytes) -> int:
-    """Return the number of IDs."""
-    count, start = 0, 0
+    """Return the number of IDs. Those without a byte to escape, which one pass over all counts, are already encoded."""
+    count = start = escape_count = 0
+    copy_elements(target, packed_ids, len(packed_ids))
+    for index in range(len(packed_ids)):
+        escape_count += needs_escape(packed_ids[index])
     while start < len(packed_ids):
-        length = as_uint16(packed_ids[start:])[0]
-        count, start = count + 1, start + write_id(target[start:], packed_ids[start + ID_HEADER_SIZE :][:length])
+        escape_count -= needs_escape(packed_ids[start]) + needs_escape(packed_ids[start + 1])
+        count, start = count + 1, start + ID_HEADER_SIZE + as_uint16(packed_ids[start:])[0]
+    start = 0
+    while escape_count != 0 and start < len(packed_ids):
+        start += write_id(target[start:], packed_ids[start + ID_HEADER_SIZE :][: as_uint16(packed_ids[start:])[0]])
     return count
 
 

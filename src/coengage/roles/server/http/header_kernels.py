@@ -9,13 +9,13 @@ import numpy as np
 from coengage.jit.arrays import as_int64
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes
+from coengage.roles.server.http.value_kernels import LOW_BITS
 
 NAME_CHARACTERS = (string.ascii_letters + string.digits + "!#$%&'*+-.^_`|~").encode()
 _LOWERCASE_NAME_BYTES = np.array(
     [bytes([byte]).lower()[0] * (byte in NAME_CHARACTERS) for byte in range(256)], np.uint8
 )
 _TAB, _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _COLON, _DELETE = b"\t\n\r :\x7f"
-_LOW_BITS = 0x0101010101010101
 
 
 def _extend_name_hash(name_hash: int, byte: int) -> int:
@@ -35,7 +35,7 @@ def _skip_value(text: Bytes, start: int) -> int:
     """Return the index of the first byte from `start` on that no header value may have."""
     while start + 8 <= len(text):
         word = as_int64(text[start:])[0]
-        if ((word - _SPACE * _LOW_BITS) | (word + _LOW_BITS) | word) & (_LOW_BITS << 7):  # Not all printable ASCII.
+        if ((word - _SPACE * LOW_BITS) | (word + LOW_BITS) | word) & (LOW_BITS << 7):  # Not all printable ASCII.
             break
         start += 8
     while start < len(text) and (text[start] >= _SPACE or text[start] == _TAB) and text[start] != _DELETE:

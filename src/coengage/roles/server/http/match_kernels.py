@@ -15,6 +15,7 @@ from coengage.roles.server.http.request_queue import RECORD_SIZE, REPLY_OFFSET, 
 from coengage.roles.server.http.term_kernels import decode_json_terms, decode_query_terms
 from coengage.roles.server.http.value_kernels import (
     ID_HEADER_SIZE,
+    LOW_BITS,
     decode_id_list,
     decode_json_id,
     decode_query_id,
@@ -22,7 +23,6 @@ from coengage.roles.server.http.value_kernels import (
     parse_number,
 )
 
-_LOW_BITS = 0x0101010101010101
 _SPACE, _DIGIT_ZERO, _EQUALS_SIGN = b" 0="
 _SEED_ITEMS, _EXCLUDE_ITEMS, _MAX_PER_VALUE = map(LIST_NAMES.index, ("seed_items", "exclude_items", "max_per_value"))
 
@@ -54,7 +54,7 @@ def _is_literal_match(pattern: Bytes, text: Bytes) -> bool:
     if min(len(pattern), len(text)) < 8:
         return False
     word = as_int64(text)[0]
-    return (as_int64(pattern)[0] == word) & ((word - MARKER_COUNT * _LOW_BITS) & ~word & (_LOW_BITS << 7) == 0)
+    return (as_int64(pattern)[0] == word) & ((word - MARKER_COUNT * LOW_BITS) & ~word & (LOW_BITS << 7) == 0)
 
 
 @compile_inline

@@ -4,10 +4,12 @@ Each reads from the start of `text`, and returns the number of bytes that it con
 """
 
 from coengage.events.schema import MAX_ID_BYTES
-from coengage.jit.arrays import as_uint16, copy_elements
+from coengage.jit.arrays import as_int64, as_uint16, copy_elements
 from coengage.jit.intrinsics import compile_helper, compile_inline
 from coengage.jit.types import Bytes, UInt16, get_size
+from coengage.jit.vectors import find_first_lane
 
+LOW_BITS = 0x0101010101010101  # Of each byte of a word.
 ID_HEADER_SIZE = get_size(UInt16)
 _MAX_CHARACTER_BYTES = 4
 DECODED_ID_CAPACITY = ID_HEADER_SIZE + MAX_ID_BYTES + _MAX_CHARACTER_BYTES  # Also for an ID that proves too long.
@@ -128,6 +130,20 @@ def _measure_integer(text: Bytes) -> int:
     return 1 + digit_count if value and (digit_count < _MAX_DIGIT_COUNT or text[1] < _DIGIT_ZERO + 9) else 0
 
 
+@compile_inline
+def _copy_plain_characters(text: Bytes, target: Bytes) -> int:
+    """Copy the start of a JSON string by words, up to a control character, quote, backslash or non-ASCII byte."""
+    length = 0
+    while length + 8 <= min(len(text), MAX_ID_BYTES):
+        as_int64(target[length:])[0] = word = as_int64(text[length:])[0]
+        quotes, backslashes = word ^ _QUOTE * LOW_BITS, word ^ _BACKSLASH * LOW_BITS
+        found = (word | word - _SPACE * LOW_BITS | quotes - LOW_BITS | backslashes - LOW_BITS) & LOW_BITS << 7
+        if found != 0:
+            return length + (find_first_lane(found) >> 3)
+        length += 8
+    return length
+
+
 @compile_helper
 def decode_json_id(text: Bytes, target: Bytes) -> tuple[int, int]:
     """Decode a JSON string or integer into `target`. The result is the ID's length."""
@@ -135,7 +151,10 @@ def decode_json_id(text: Bytes, target: Bytes) -> tuple[int, int]:
         size = _measure_integer(text)
         copy_elements(target, text, size)
         return size, size
-    size, length = 1, 0
+    length = _copy_plain_characters(text[1:], target)
+    size = 1 + length
+    if size < len(text) and text[size] == _QUOTE:
+        return (size + 1) * (0 < length <= MAX_ID_BYTES), length
     while size < len(text) and text[size] >= _SPACE and length <= MAX_ID_BYTES:
         if text[size] == _QUOTE:
             return (size + 1) * _is_valid_id(target[:length]), length
