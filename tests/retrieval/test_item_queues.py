@@ -1,3 +1,5 @@
+from coengage.retrieval import engine
+from coengage.retrieval.batch_ranking import rank_requests
 from coengage.retrieval.requests import U2I2I
 from tests.support.live_events import NOW_MS
 from tests.support.serving_files import Graph, create_catalog_graph
@@ -85,3 +87,15 @@ def test_seed_items_lead_a_long_history(deploy):
     item_lists = {item_id: {"usual": 1} for item_id, *_ in history} | {"pasta": {"sauce": 1, "bought-1": 1}}
     deployment = deploy(Graph([*item_lists, "usual", "sauce"], {"customer": history}, item_lists=item_lists))
     assert deployment.get_items("customer", seed_items=["pasta"], sources=U2I2I) == ["sauce", "usual"]
+
+
+def test_an_excluded_item_that_gets_its_key_after_the_lookup_stays_excluded(deploy, monkeypatch):
+    deployment = deploy()
+
+    def send_events_and_rank(*arguments):
+        deployment.send_events([("visitor", item_id) for item_id in ("other-seed", "excluded", "permitted")])
+        rank_requests(*arguments)
+
+    monkeypatch.setattr(engine, "rank_requests", send_events_and_rank)
+    items = deployment.get_items(seed_items=["other-seed"], exclude_items=["excluded"], sources=U2I2I)
+    assert "permitted" in items and "excluded" not in items

@@ -157,6 +157,7 @@ class RequestState(Struct):
     listed_ids: Bytes
     listed_keys: Array[UInt32]
     listed_seed_count: int
+    new_item_count: int  # Of the live state, before `listed_keys` were looked up.
     new_seed_count: int  # Of the distinct seed items that the version lacks, and whose queues have entries.
     # Encoded terms.
     filter: Bytes

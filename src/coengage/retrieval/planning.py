@@ -8,7 +8,7 @@ from coengage.jit.arrays import as_uint16, order_memory
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
 from coengage.jit.types import Array, Bytes, UInt32
 from coengage.live.item_queues import get_queue_id
-from coengage.live.items import find_new_key
+from coengage.live.items import find_new_key, prefetch_new_item
 from coengage.retrieval.context import Batch, Context, RequestState
 from coengage.retrieval.feedback import prefetch_feedback, remove_disliked_seeds
 from coengage.retrieval.messages import HEADER_SIZE, MAX_MESSAGE_SIZE, view_message_header
@@ -99,6 +99,10 @@ def resolve_added_items(context: Context, request: RequestState) -> bool:
     """Fill the `listed_keys` of items that have got a key since the last attempt, and return whether there are any."""
     item_ids, keys, has_added_items = request.listed_ids, request.listed_keys, False
     order_memory()
+    if request.new_item_count == context.live.items.totals.new_count:
+        return False
+    request.new_item_count = context.live.items.totals.new_count
+    order_memory()
     for row in range(len(keys)):
         if keys[row] == NO_INDEX:
             keys[row] = find_new_key(context.live.items, item_ids)
@@ -111,9 +115,15 @@ def resolve_added_items(context: Context, request: RequestState) -> bool:
 def _resolve_listed_items(context: Context, request: RequestState, seeds: Array[Seed]) -> int:
     """Fill `listed_keys`. Write the distinct seed items that the version knows to `seeds`, and return their number."""
     item_ids, keys, seed_count = request.listed_ids, request.listed_keys, 0
+    request.new_item_count = context.live.items.totals.new_count
+    order_memory()
     for start in range(0, len(keys), len(context.lookups)):
         lookups = context.lookups[: len(keys) - start]
         item_ids = item_ids[find_nodes(context.graph.item_ids, item_ids, lookups) :]
+        for are_buckets_cached in (False, True):
+            for row in range(len(lookups)):
+                if lookups[row].index == NO_INDEX:
+                    prefetch_new_item(context.live.items, lookups[row].id_hash, are_buckets_cached)
         for row in range(start, start + len(lookups)):
             lookup = lookups[row - start]
             is_known, code = lookup.index != NO_INDEX, get_code(lookup.codes, 0)
