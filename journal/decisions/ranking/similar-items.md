@@ -15,3 +15,13 @@ neighbors in the same category, for every fifth of the products ranked 21 to 5,0
 
 A stronger exponent alone fails, because items with one buyer win. The chosen values changed the same-category share from
 76.7 to 77.0% on rees46, and from 22.4 to 23.3% on kuairand.
+
+## In the request kernel
+
+Dozens of NumPy calls made a request cost 21 to 32 recommendations. It is now a request of the batcher with one seed item and no user, so
+it shares the patterns, admission, forwarding, flags and both response formats. It costs [half of a recommendation](../../measurements/requests/read-routes.md).
+
+- Scores span many orders of magnitude, but the selection orders integers of 20 bits. So it gets the high bits of each weight as a float, whose 13 bits of
+  mantissa match the four digits of a response. The last digit can differ from that of the exact weight.
+- One sort of all items would let ties mix the list, the queue and the hop's further items. So they are selected in turn, and later tiers only if needed.
+- The popularity correction reads each neighbor's degree, with prefetches, and takes its factor from a table up to a degree of 4,094.

@@ -107,3 +107,10 @@ On the default cluster of `up` with 100,000 nodes, on the same overloaded machin
 
 The ratios of the means are 86% for exclusions, 66% for TLS with its handshakes, and 94% for non-ASCII IDs. The spread is larger
 than the distance of the first two from their aims.
+
+## Headers that come and go
+
+A pattern first let the values of unread headers vary, but not their number or order, and only in ASCII. A proxy passes cookies and trace headers
+as they come, and each combination then needed one of a connection's 12 forms. Now a pattern lists only the headers that the server reads, and a kernel
+skips any others between them. It refuses a name by its hash, so a collision only sends a request to Python. **A header that the server
+starts to read must join `list_read_headers`.** [The benchmark that replaced this entry's](../../measurements/requests/read-routes.md) has the cost.
