@@ -137,6 +137,7 @@ and link its successor from its first paragraph.
 ### Clients
 
 - [Batch recommendations as tables](decisions/clients/batch-tables.md)
+- [The binary response and the Go client](decisions/clients/binary-response.md)
 - [The Python client](decisions/clients/client.md)
 - [A distribution with only the client](decisions/clients/client-distribution.md)
 - [Consuming Kafka](decisions/clients/kafka-consumer.md)
