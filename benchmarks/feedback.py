@@ -13,6 +13,7 @@ from coengage.live.feedback.state import FeedbackOptions
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
 from coengage.retrieval.routing import pack_requests
+from coengage.roles.server.runtime.shared_memory import SharedFile
 
 USER_COUNT = 4000  # Per case and round.
 PAGE_LENGTH = 20
@@ -42,7 +43,9 @@ def main(directory, nodes, batch_size, rounds):
     manifest = regroup_files(load_graph(population, directory), directory, 1)
     manifest = manifest.model_copy(update={"event_weights": manifest.event_weights | {"impression": 0, "dislike": -1}})
     options = FeedbackOptions(["dislike"], {"impression": 86400.0})
-    plain, engine = LocalEngine(manifest, directory), LocalEngine(manifest, directory, feedback=options)
+    plain_file, file = SharedFile("plain"), SharedFile("feedback")  # As on a server, they have huge pages.
+    plain = LocalEngine(manifest, directory, live_path=plain_file.path)
+    engine = LocalEngine(manifest, directory, live_path=file.path, feedback=options)
     events = convert_to_logged(population.generate_live_events(500_000, END_TIME_MS, 1000, 0), 1, END_TIME_MS)
     for target in plain, engine:
         target.apply_events(events, END_TIME_MS)

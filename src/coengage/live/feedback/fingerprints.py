@@ -16,6 +16,7 @@ from coengage.index.id_cells import copy_cell_id
 from coengage.index.tables import Table, find_part, get_cell
 from coengage.jit.arrays import define_array_access, prefetch_element
 from coengage.jit.intrinsics import compile_entry, compile_helper, compile_inline
+from coengage.jit.memory import HUGE_PAGE_SIZE
 from coengage.jit.types import Array, Bytes, Struct, UInt8, UInt16, UInt32, get_size
 from coengage.jit.vectors import LANE_COUNT, emit_broadcast, emit_load, find_first_lane
 from coengage.live.id_map import NO_POSITION, get_first_position, get_node, get_node_id, prefetch_bucket
@@ -45,10 +46,15 @@ _match_tags = define_array_access(types.int64, get_size(UInt16) * LANE_COUNT, _e
 def describe_index_layout(item_count: int) -> dict[str, tuple[Any, int, int]]:
     """Return the regions, in the form of `map_live_state`."""
     directory_length = max(item_count // _ITEMS_PER_BUCKET, _MIN_BUCKET_COUNT) + 1
+    lengths = {
+        "fingerprint_directory": (UInt32, directory_length),
+        "fingerprint_tags": (UInt16, item_count + LANE_COUNT),
+        "new_fingerprints": (UInt8, _NEW_FINGERPRINT_BITS // 8),
+    }
+    # A request reads hundreds of random elements, so even a small table gets a huge page.
     return {
-        "fingerprint_directory": (UInt32, directory_length, directory_length),
-        "fingerprint_tags": (UInt16, item_count + LANE_COUNT, item_count),
-        "new_fingerprints": (UInt8, _NEW_FINGERPRINT_BITS // 8, 0),
+        name: (element, length, max(length, HUGE_PAGE_SIZE // get_size(element)))
+        for name, (element, length) in lengths.items()
     }
 
 

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from coengage.config.events import EventsConfig, get_expiry_step
 from coengage.core.ids import hash_ids
@@ -31,6 +32,11 @@ def select_impressions(events: pa.Table, config: EventsConfig, now_ms: int) -> p
     rows = events.select(EVENT_SCHEMA.names).filter(match_event_types(events, config.seen_durations) & is_recent)
     times = pa.array(np.minimum(rows["timestamp"].to_numpy(), now_ms))
     return rows.set_column(EVENT_SCHEMA.names.index("timestamp"), "timestamp", times).sort_by("timestamp")
+
+
+def _align_memory(memory: NDArray[np.uint8]) -> NDArray[np.uint8]:
+    memory = memory[-memory.ctypes.data % HUGE_PAGE_SIZE :]
+    return memory[: len(memory) - len(memory) % HUGE_PAGE_SIZE]
 
 
 class ImpressionWriter:
@@ -65,6 +71,7 @@ class ImpressionWriter:
         data, used_size = self._ring.data.values, BLOCK_SIZE * self._ring.end.number
         if used_size > _EXTENT_SIZE and self._huge_size < min(used_size + _EXTENT_SIZE // 2, len(data)):
             end = used_size - used_size % HUGE_PAGE_SIZE + _EXTENT_SIZE
-            memory = data[-data.ctypes.data % HUGE_PAGE_SIZE :][self._huge_size : end]
-            allocate_huge_pages(memory[: len(memory) - len(memory) % HUGE_PAGE_SIZE])
+            if self._huge_size == 0:
+                allocate_huge_pages(_align_memory(self._ring.buckets.values.view(np.uint8)))
+            allocate_huge_pages(_align_memory(data)[self._huge_size : end])
             self._huge_size = end

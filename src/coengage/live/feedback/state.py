@@ -54,7 +54,7 @@ def count_blocks(list_lengths: Any) -> int:
 
 
 def estimate_index_bytes(item_count: int) -> int:
-    return sum(get_size(element) * length for element, length, _ in describe_index_layout(item_count).values())
+    return sum(get_size(element) * length for element, _, length in describe_index_layout(item_count).values())
 
 
 def estimate_feedback_bytes(manifest: Manifest) -> int:
