@@ -1,6 +1,7 @@
 """CPU time of a request with impressions and dislikes, against that of an engine without such types."""
 
 import json
+import time
 from pathlib import Path
 
 import click
@@ -10,6 +11,7 @@ import pyarrow as pa
 from benchmarks.engine import END_TIME_MS, convert_to_logged, load_graph, regroup_files, serve_requests
 from coengage.evaluation.synthetic import Population
 from coengage.live.feedback.state import FeedbackOptions
+from coengage.log.tail.subscription import MAX_CHUNK_ROWS
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import Request
 from coengage.retrieval.routing import pack_requests
@@ -20,12 +22,15 @@ PAGE_LENGTH = 20
 
 
 def send_feedback(engine, user_ids, item_ids, event_type, count):
-    """`item_ids` has `count` for each user. Their pages interleave, as in traffic."""
+    """`item_ids` has `count` for each user. Their pages interleave, as in traffic. Return the CPU ns per event."""
     rows = np.arange(len(item_ids))
     rows = rows[np.argsort(rows % count // PAGE_LENGTH, kind="stable")]
     columns = {"user_id": pa.array(user_ids).take(rows // count), "item_id": item_ids.take(rows)}
     columns |= {"event_type": pa.repeat(event_type, len(rows)), "timestamp": pa.repeat(END_TIME_MS, len(rows))}
-    engine.apply_events(convert_to_logged(pa.table(columns), 1, END_TIME_MS), END_TIME_MS)
+    events, start_time = convert_to_logged(pa.table(columns), 1, END_TIME_MS), time.process_time()
+    for start in range(0, len(events), MAX_CHUNK_ROWS):
+        engine.apply_events(events.slice(start, MAX_CHUNK_ROWS), END_TIME_MS)
+    return 1e9 * (time.process_time() - start_time) / len(events)
 
 
 def rank_items(engine, user_ids, count):
@@ -58,7 +63,11 @@ def main(directory, nodes, batch_size, rounds):
     for name, (event_type, count, is_best) in ((name, case) for name, case in cases.items() if case):
         keys = generator.integers(manifest.item_count, size=count * len(users[name]), dtype=np.uint32)
         item_ids = rank_items(plain, users[name], count) if is_best else plain.read_item_ids(keys).dictionary_decode()
-        send_feedback(engine, users[name], item_ids, event_type, count)
+        print(
+            json.dumps(
+                {"case": name, "write_ns": round(send_feedback(engine, users[name], item_ids, event_type, count))}
+            )
+        )
     for name, user_ids in users.items():
         seconds = np.zeros((rounds, 2))
         for number in range(rounds):

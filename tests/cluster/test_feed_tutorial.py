@@ -131,6 +131,12 @@ def test_recommender_keeps_the_feedback_of_its_fit(tmp_path):
     assert list_excluded(fitted.recommend("critic").items) == []
 
 
+@pytest.mark.parametrize("event_type", ["impression", "dislike"])
+def test_fit_without_engagements_gives_an_empty_graph(event_type):
+    recommender = Recommender.fit(create_feedback("critic", event_type, [1]), CONFIG, on_progress=None)
+    assert recommender.recommend("critic").items == []
+
+
 @pytest.mark.parametrize(
     ("durations", "message"),
     [({"click": "1h"}, "need a weight of 0"), ({"view": "1h"}, "need a weight of 0"), ({"impression": "366d"}, "365d")],

@@ -8,7 +8,13 @@ from coengage.core.ids import hash_ids
 from coengage.events.type_values import match_event_types
 from coengage.index.dislikes import get_item_fingerprints, list_dislikes
 from coengage.live.feedback.fingerprints import fill_index
-from coengage.live.feedback.list_updates import MAX_EXPIRY_TIME, append_entries, clear_lists, hash_users
+from coengage.live.feedback.list_updates import (
+    MAX_EXPIRY_TIME,
+    append_entries,
+    clear_lists,
+    compile_list_updates,
+    hash_users,
+)
 from coengage.live.feedback.state import Feedback
 from coengage.retrieval.shard import Shard
 
@@ -22,10 +28,9 @@ def load_feedback(shard: Shard) -> None:
     """Fill the tables that follow from the version's files."""
     feedback = shard.live.feedback
     if feedback.is_used:
+        compile_list_updates()
         fill_index(feedback.index, shard.graph.item_ids)
     if shard.feedback_options.dislike_types and feedback.dislikes.end.number == 0:
-        clear_lists(feedback.dislikes, [])  # This compiles both kernels, which an event loop may call.
-        _append_dislikes(feedback, np.empty(0, np.int64), np.empty(0, np.uint32))
         for user_hashes, lengths, fingerprints in list_dislikes(shard.files.files):
             _append_dislikes(feedback, user_hashes.view(np.int64).repeat(lengths), fingerprints)
 

@@ -1,11 +1,14 @@
 """The writes of a FeedbackRing. One thread at a time may make them."""
 
+from typing import Any
+
 import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
 from coengage.core.ids import hash_ids
 from coengage.jit.arrays import order_memory, prefetch_element
+from coengage.jit.compile import get_declared_types
 from coengage.jit.intrinsics import compile_entry, compile_inline
 from coengage.jit.types import Array, UInt32
 from coengage.live.feedback.lists import (
@@ -82,6 +85,13 @@ def _clear_lists(ring: FeedbackRing, hashes: Array[int]) -> None:
 def read_oldest_expiry_time(ring: FeedbackRing) -> int:
     """Return that of the block which the next one overwrites, or 0."""
     return get_block(ring, ring.end.number + 1)[0].expiry_time
+
+
+def compile_list_updates() -> None:
+    """Only servers that use them compile these kernels. A first write must not wait for that."""
+    kernels: tuple[Any, ...] = _append_entries, _clear_lists, read_oldest_expiry_time
+    for kernel in kernels:
+        kernel.compile(get_declared_types(kernel))
 
 
 def hash_users(rows: pa.Table) -> NDArray[np.int64]:
