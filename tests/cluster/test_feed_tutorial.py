@@ -95,8 +95,9 @@ def test_feedback_survives_publications_and_restarts_and_follows_retractions_and
             )
         client.send_events(create_feedback(users[0], "impression", [9], timestamp=int(1000 * (time.time() - 2 * DAY))))
         wait_for_exclusions(cluster, expected)
-        client.build()
-        check_exclusions(cluster, expected)
+        for publish_version in client.build, client.rollback:
+            publish_version()
+            check_exclusions(cluster, expected)
 
         for node in cluster.get_nodes("server"):
             cluster.signal_node(node["name"], signal.SIGKILL)
