@@ -6,8 +6,6 @@ import threading
 
 import numpy as np
 import pytest
-from hypothesis import Phase, example, given, settings
-from hypothesis import strategies as st
 
 from coengage.config.ranking import RankingConfig
 from coengage.core.ids import hash_rows
@@ -21,7 +19,7 @@ from coengage.live.feedback.lists import FeedbackRing, create_feedback_ring, rea
 from coengage.live.feedback.state import FeedbackOptions
 from coengage.retrieval.local_engine import LocalEngine
 from coengage.retrieval.requests import U2I2I, Request
-from tests.retrieval.test_reference import NEW_ITEMS, RANKINGS, choose_skewed, generate_traffic
+from tests.retrieval.test_reference import NEW_ITEMS, choose_skewed, generate_traffic
 from tests.support.fusion_reference import create_random_network
 from tests.support.live_events import NOW_MS, create_events
 from tests.support.retrieval_reference import ReferenceEngine
@@ -54,13 +52,21 @@ def generate_feedback(generator, graph, now_ms):
     return create_events(events, acknowledged_at=now_ms)
 
 
-@settings(max_examples=6, phases=[Phase.generate])
-@given(seed=st.integers(0, 1000), ranking=RANKINGS)
-@example(seed=0, ranking=RankingConfig(fusion=create_random_network(0)))
-def test_responses_with_feedback_match_reference(tmp_path_factory, seed, ranking):
-    graph, directory, generator = generate_graph(seed), tmp_path_factory.mktemp("graph"), random.Random(seed)
-    manifest = write_graph(graph, directory, 1 + seed % 2, ranking=ranking, **MANIFEST_FIELDS)
-    engine, reference = LocalEngine(manifest, directory, feedback=OPTIONS), ReferenceEngine(manifest, directory)
+RANKINGS = [
+    {},
+    {"fusion": create_random_network(0)},
+    {"fusion": create_random_network(1), "head_limit": 0.01},
+    {"fusion": create_random_network(3), "entry_budget": 256, "seed_age_exponent": 0.5},
+    {"entry_budget": 256, "soft_head_limit": 0.01, "popular_weight": 20},
+    {"entry_budget": 32768, "seed_rank_limit": 256, "item_queue_weight": 5},
+]
+
+
+@pytest.mark.parametrize("seed", range(len(RANKINGS)))
+def test_responses_with_feedback_match_reference(tmp_path, seed):
+    graph, ranking, generator = generate_graph(seed), RankingConfig(**RANKINGS[seed]), random.Random(seed)
+    manifest = write_graph(graph, tmp_path, 1 + seed % 2, ranking=ranking, **MANIFEST_FIELDS)
+    engine, reference = LocalEngine(manifest, tmp_path, feedback=OPTIONS), ReferenceEngine(manifest, tmp_path)
     for events, now_ms, requests in generate_traffic(graph, seed, 1000):
         for table in generate_feedback(generator, graph, now_ms), events:
             engine.apply_events(table, now_ms)

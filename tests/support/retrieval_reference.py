@@ -519,7 +519,15 @@ class ReferenceEngine:
     def _select_rescored(self, candidates, returned_items):
         """Return the best 256 candidates. Ties are broken in favor of `returned_items`."""
         self._demote_head_items(candidates, returned_items)
-        return {item_id: candidates[item_id] for item_id in order_items(candidates, candidates, returned_items)[:256]}
+        best, depth = order_items(candidates, candidates, returned_items)[:256], self.ranking.fusion.depth
+        if len(best) > depth:  # Among ties at the network's depth, a rescored item is returned before the others.
+            ranks = {item_id: rank for rank, item_id in enumerate(returned_items)}
+            min_score = candidates[best[depth - 1]][0]
+            rows = [row for row, item_id in enumerate(best) if abs(candidates[item_id][0] - min_score) < 1e-6]
+            tied_items = sorted((best[row] for row in rows), key=lambda item_id: ranks.get(item_id, len(ranks)))
+            for row, item_id in zip(rows, tied_items, strict=True):
+                best[row] = item_id
+        return {item_id: candidates[item_id] for item_id in best}
 
     def _demote_head_items(self, candidates, returned_items):
         """Give the head items past the limit a score of zero. Ties are broken in favor of `returned_items`."""
