@@ -54,8 +54,9 @@ def generate_feedback(generator, graph, now_ms):
 
 RANKINGS = [
     {},
-    {"fusion": create_random_network(0)},
-    {"fusion": create_random_network(1), "head_limit": 0.01},
+    {"fusion": create_random_network(1)},
+    # The reference cannot tell whether a deferred head item has won a tie at a depth below 256.
+    {"fusion": create_random_network(0), "head_limit": 0.01},
     {"fusion": create_random_network(3), "entry_budget": 256, "seed_age_exponent": 0.5},
     {"entry_budget": 256, "soft_head_limit": 0.01, "popular_weight": 20},
     {"entry_budget": 32768, "seed_rank_limit": 256, "item_queue_weight": 5},
