@@ -77,6 +77,8 @@ def generate_traffic(graph, seed, event_count):
 @example(seed=1, ranking=RankingConfig(fusion=create_random_network(1), head_limit=0.01), event_count=3000)
 @example(seed=1, ranking=RankingConfig(fusion=create_random_network(1), soft_head_limit=0.01), event_count=3000)
 @example(seed=2, ranking=RankingConfig(soft_head_limit=0.01, entry_budget=256), event_count=100)
+@example(seed=3, ranking=RankingConfig(fusion=create_random_network(3, depth=64)), event_count=3000)
+@example(seed=4, ranking=RankingConfig(fusion=create_random_network(1, 100), soft_head_limit=0.01), event_count=3000)
 def test_responses_match_reference(tmp_path_factory, seed, ranking, event_count):
     graph, directory = generate_graph(seed), tmp_path_factory.mktemp("graph")
     manifest = write_graph(graph, directory, ranking=ranking, established_degree=[1, 2, 16][seed % 3])
@@ -95,6 +97,7 @@ def test_responses_match_reference(tmp_path_factory, seed, ranking, event_count)
 @settings(max_examples=8, phases=[Phase.generate])
 @given(seed=st.integers(0, 1000), ranking=RANKINGS)
 @example(seed=0, ranking=RankingConfig(fusion=create_random_network(0)))
+@example(seed=1, ranking=RankingConfig(fusion=create_random_network(1, depth=64)))
 def test_response_is_a_prefix_of_the_response_for_a_larger_count(tmp_path_factory, seed, ranking):
     graph, directory = generate_graph(seed), tmp_path_factory.mktemp("graph")
     engine = LocalEngine(write_graph(graph, directory, ranking=ranking), directory)

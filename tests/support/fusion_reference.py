@@ -15,11 +15,10 @@ class ItemStatistics(NamedTuple):
     is_new: bool
 
 
-def create_random_network(seed):
+def create_random_network(seed, depth=256):
     generator, network = np.random.default_rng(seed), FusionNetwork()
     names = "context_weights", "hidden_weights", "output_weights"
     weights = {name: generator.normal(0, 0.1, len(getattr(network, name))).tolist() for name in names}
-    depth = (256, 64, 256, 100)[seed % 4]
     return FusionNetwork(sample_share=1 / (1 + seed % 2), protects_new_items=seed % 3 == 0, depth=depth, **weights)
 
 

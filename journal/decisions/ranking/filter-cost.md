@@ -86,6 +86,28 @@ against one state of the item only if the writer was active meanwhile, instead o
 | 2 per store | 3,339 | 455 | 1,241 | 776 | 508 | |
 | 256 sellers | 723 | 75 | | | | 112 to find them, and over 250 for their lists |
 
+## The scan by attribute
+
+The scan of the popular items took a quarter to three quarters of the dearest styles, at 24 ns per vector and attribute. It now passes one attribute at a time over 512 items,
+selects from a bitmap with one permutation, and starts with the attribute that last rejected the most. Cells are read [in shorter loops](../../measurements/requests/engine-misses.md).
+These are µs on 138,000 items, from one simultaneous pair of runs with a load of about 65. A plain request took 31 to 48 µs, and 50 to 100 beside the last five styles.
+
+| Style | Before | After | Plain requests |
+| --- | --: | --: | --: |
+| category and size; category, size and color | 535; 489 | 237; 254 | 6; 8 |
+| 1 per category; 3 per country; 1 per tag | 327; 362; 452 | 304; 316; 436 | 9; 10; 12 |
+| A seller; 20 sellers; 256 sellers | 131; 281; 971 | 176; 294; 786 | 4; 9; 22 |
+| 2 per store; no 50 stores | 1,273; 1,560 | 1,151; 1,316 | 34; 39 |
+| 1 per value of all | 1,972 | 1,005 | 31 |
+| 1 per value of 30 attributes | 7,772 | 3,982 | 69 |
+| 8 values of each of 30 attributes, excluded | 14,609 | 5,816 | 103 |
+| 256 words, required | 10,083 | 9,497 | 175 |
+| 1 per word | 18,982 | 16,846 | 259 |
+| 900 per word with `count=1000` | 27,150 | 24,489 | **320** |
+
+So the goal is still missed by the same kinds of request. The last row matches 131,040 popular items' sets of about 200 values, which the documented scan limit requires.
+Even its 1,000 results take 2 ms to count. Starting with the attribute that had rejected a block's *last* item gained only a quarter on "1 per value of all", because that is rarely the most selective one.
+
 ## What stands in the way
 
 - **Lists of values.** An entry's list is a second cache miss: 22 to 35 ns per entry here, against 3 to 4 for a code. The deepest read has 32,768 entries.

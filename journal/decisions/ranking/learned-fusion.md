@@ -27,7 +27,7 @@ Recall@20 is the geometric mean over five logs, in percent of the blend's, from 
 | Network | 17.8 | 103, and 105 after the later fixes |
 
 The network's 7 µs buy 3 to 19% of recall@20 by log, and 0 to 5% of recall@200. It is served if it gains 0.5% of the weighted log
-recall on the last quarter of the replay. A deployment that only needs recall@200 can set `learn_fusion = false`.
+recall on the last quarter of the replay. Tuning also [chooses how many candidates it rescores](../../measurements/requests/engine-misses.md#trades-of-recall-against-cost). A deployment that only needs recall@200 can set `learn_fusion = false`.
 
 ## Failures
 

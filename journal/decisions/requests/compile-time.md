@@ -23,4 +23,15 @@
 
 Wrong guess: that a few large kernels or unrolled vector loops took the time.
 
+## Whole starts
+
+Each figure is one run with an empty cache, in CPU-seconds, at a load of about 65.
+
+| | 0.5.1 | Before | After |
+| --- | --: | --: | --: |
+| All kernels of a server, simultaneously | 228 | 478 | 131 |
+| `benchmarks.fit` of 99,000 events, of which the fit takes 45 | [329](../../measurements/build/steady-state-build.md), earlier | 609, beside it | 261 |
+
+The kernels are as fast as before: a build of 300,000 nodes took 45.7 and 44.1 CPU-seconds against 44.4 and 44.5, and the engine 0.99 to 1.02 times as long.
+
 What remains is numba's Python, about 0.1 s for each function.

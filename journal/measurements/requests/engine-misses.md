@@ -1,0 +1,80 @@
+# What bounds the engine on large graphs
+
+**Question.** Can the engine give twice 0.5.1's responses per CPU-second at equal recall? **No.** It is bound by about 520 reads of random pages per response,
+and every way to read fewer cost recall. This continues [the roofline](request-roofline.md) and [the profile of format 7](default-serving-on-format-7.md).
+
+## Method
+
+One shard of 8, from a tuned build of 10M nodes, after 2.2M live events. A second graph has the same lists and users, spread over the indexes of 66M items.
+The files and the live tables were on huge pages, which `smaps` confirmed. Variants ran as processes on the same memory, and took turns on one core, in batches of 24 with 512 kB
+of other reads between them. A ratio is one run's median over 12 to 150 slices. The machine is a virtual Ice Lake with a load of 35 to 110 on 32 cores, so the microseconds
+are about twice a quiet machine's, and ratios within 4% of 1 mean nothing. Variants with the same settings returned the same bytes.
+
+## Where the time goes
+
+A mean request has 17 seeds and stages 1,880 entries: 1,120 of lists, 250 of the pool, 235 of cluster lists, 210 of trending and 64 of queues.
+
+| Share of the engine | 7M items | 66M items | Random pages |
+| --- | --: | --: | --: |
+| The 256 candidates' counters | 25% | 24% | 256 |
+| IDs and JSON | 20% | 29% | 200 |
+| The user, seeds, lists, queues and the pool | 27% | 23% | About 65 |
+| Summation | 13% | 11% | |
+| The other features, and the network | 8% | 7% | |
+| Two selections | 7% | 6% | |
+
+In the first two rows, 55 to 76% of the samples are on the prefetch instruction, which waits for its page walk.
+A C loop of 256 independent reads took 4 ns per read in a table of 1 MB, 20 in 64 MB, 26 in 256 MB and 50 to 75 in 1 GB, although the guest had huge pages.
+So the host presumably maps them with 4 kB pages. At those costs, the 520 pages take **13 µs on 7M items and about 20 on 66M**, and the computation an estimated 12 more.
+The engine's best slices took 45 to 54 µs on 7M items. A host with huge pages [took 4.5 ns per read](request-roofline.md#roofline).
+
+## Trades of recall against cost
+
+Hits of 30,000 later events on the 10M nodes, relative to the tuned ranking. The depths' recall is from tuning's replay of 2M nodes.
+
+| Change | Engine's CPU | Recall@20 | Recall@200 |
+| --- | --: | --: | --: |
+| `entry_budget` 1,024 instead of 2,048 | 0.95 | 1.01 | 0.95 |
+| 512 | Not timed | 1.00 | 0.89 |
+| 4,096 | Not timed | 1.00 | 1.02 |
+| `seed_rank_limit` 16 instead of 32 | Not timed | 0.96 | 0.98 |
+| The network rescores 128 of the 256 candidates | 0.87 | 0.98 | 0.95 |
+| 64 | 0.80 | 0.93 | 0.95 |
+| No network | 0.55 | 0.88 | 0.98 |
+
+**Wrong guess:** that `entry_budget` is the lever. Most seeds' lists end before their share of it. Its price in tuning stays.
+
+The network is half of the engine, so tuning now chooses its depth. The full depth must gain 0.5% of the weighted log recall, as before, and a quarter of it costs a quarter of that.
+These are the gains over the weighted sum in percent, on the last quarter of each replay. The chosen depth is bold.
+
+| Depth | deskdrop | globo | grocery | kuairand | rees46 | Synthetic |
+| --- | --: | --: | --: | --: | --: | --: |
+| 64 | 0.6 | **0.8** | 4.1 | 5.3 | **1.0** | 7.7 |
+| 128 | 1.1 | 0.9 | 5.6 | 7.1 | 1.0 | 12.3 |
+| 256 | **1.4** | 1.1 | **8.3** | **11.0** | 1.2 | **17.4** |
+
+So two of five real logs save a fifth of the engine for 0.1 to 0.3% of recall, and the benchmark's log saves nothing.
+
+## Changes with the same answers
+
+| Change | CPU after / before |
+| --- | --- |
+| **A filter finds 256 cells' addresses, prefetches them, and reads them, in three loops** | A filter on 1 of 11 values: 0.74 on 7M items, 0.84 on 66M |
+| The same without the prefetches | 0.88 on 66M |
+| **No threshold search when all candidates are sorted anyway** | 0.97 |
+| [No accidental inlining](../../decisions/requests/compile-time.md), which left a third of the code | 0.99 to 1.02 |
+| Non-temporal prefetches of counters and IDs; prefetches into L2 | 1.18; 1.00 |
+| All counters prefetched in one loop | 1.00 on both graphs |
+| All IDs prefetched in one loop | 1.03 on 7M items, 0.95 on 66M |
+| A list's entries prefetched one request ahead | 1.05, 1.01 |
+| 32,768, 16,384 or 8,192 buckets for the summation instead of 65,536 | 0.96, 0.99, 1.04 |
+
+The bold ones and the inlining stay. The filter's old loop had 24 instructions and a load per cell, so only about 7 misses were in flight. It still reads 2,800 cells,
+and costs 2 plain requests. On pruned lists its hop reads more.
+
+## Not built
+
+- **The ID in the counter's cache line** would remove up to 200 pages, or 12 to 20% of the engine. A counter has no room for it, a UUID would double the table, and a forwarded request's IDs are written on another server.
+- **A cache of popular items' IDs or counters.** The most frequent 65,000 items are only 45% of the candidates, and counters change.
+- **A bitmap of the items with a counter.** Only 26% of the candidates have none, and the bitmap is another random read.
+- **No filtering of a value's own list,** 18% of a filter's reads. That is exact only while no attribute changes, which in production is never.
