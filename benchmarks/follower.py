@@ -19,7 +19,7 @@ from benchmarks.ingest import check_log, hash_events, read_log_hashes
 from benchmarks.live_load import USER_SHARE
 from benchmarks.support.cluster_setup import is_serving, measure_cpu_seconds, start_loaded_cluster
 from benchmarks.support.ingest_workload import MEDIA_TYPES, encode_body
-from coengage import AsyncClient
+from coengage import AsyncClient, Client
 from coengage.client.connection import Endpoint, Request
 from coengage.client.failover import EndpointPool
 from coengage.evaluation.synthetic import Population
@@ -75,6 +75,8 @@ async def measure_lag(primary: AsyncClient, follower: AsyncClient, seconds: floa
         lags.append((await follower.get_status())["site"]["follow"]["lag_seconds"])
     print(f"{len(delays)} hides, from the acknowledgement to the follower's responses: {describe_seconds(delays)}")
     print(f"lag_seconds: {describe_seconds(lags)}")
+    for name, client in ("primary", primary), ("follower", follower):
+        print(f"problems of the {name}: {(await client.get_status())['problems']}")
     print("pool_degraded: {:.2%} of the follower's responses, {:.2%} of the primary's".format(*np.mean(flags, axis=0)))
 
 
@@ -130,9 +132,11 @@ def main(rate: int, seconds: float, cut_seconds: float, round_trip: float, nodes
         primary, _ = stack.enter_context(start_loaded_cluster(population, config, workers=2, replicas=1))
         link, directory = stack.enter_context(SlowLink(primary.url, round_trip)), tempfile.TemporaryDirectory()
         config = config | {"log": {"follow": link.url}, "node": {"threads": 8}}
+        link.is_cut = True
         follower = stack.enter_context(LocalCluster(Path(stack.enter_context(directory)), config, replicas=1))
-        start_time = time.monotonic()
-        wait_until(lambda: follower.run_command("status")["site"]["follow"]["phase"] == "following", "the copy", 900)
+        client = stack.enter_context(Client(follower.url))
+        link.is_cut, start_time = False, time.monotonic()
+        wait_until(lambda: client.get_status()["site"]["follow"]["phase"] == "following", "the copy", 900)
         copy_seconds, initial_hashes = time.monotonic() - start_time, read_hashes(primary)
         print(f"first copy: {len(initial_hashes):,} events in {copy_seconds:.1f} s")
         bodies, hashes = [], []

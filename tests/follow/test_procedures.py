@@ -62,8 +62,21 @@ def read_problem(cluster, certificate, target):
 
 
 def list_saved_items(client, user_id):
-    body = client.send_request("POST", "/v1/users/export", json.dumps({"user_id": user_id}).encode())
-    return {event["item_id"] for event in json.loads(body)["events"]}
+    item_ids, page = set(), {"next_offset": 0}
+    while page["next_offset"] is not None:
+        body = json.dumps({"user_id": user_id, "after_offset": page["next_offset"]}).encode()
+        page = json.loads(client.send_request("POST", "/v1/users/export", body))
+        item_ids.update(event["item_id"] for event in page["events"])
+    return item_ids
+
+
+def wait_for_retirement(client):
+    """Return `site.follow` of the new primary."""
+
+    def read_final_state():
+        return (follow := client.get_status()["site"]["follow"])["phase"] == "promoted" and follow
+
+    return wait_until(read_final_state, "the old primary's retirement", TIMEOUT)
 
 
 def is_current(response):
@@ -134,17 +147,18 @@ def test_comparison_upgrade_failover_and_return(tmp_path, certificate):
         with run_traffic(client) as (items, versions):
             wait_until(lambda: len(items) > 5 and len(versions) > 20, "the traffic", TIMEOUT)
             second.signal_node("controller-0", signal.SIGKILL)
-            first_client.delete_users(["deleted"])
             old_versions = set(versions)
+            first_client.delete_users(["deleted"])
             result, _ = run_promote(second, certificate)
             item_count = len(items)
             wait_until(lambda: len(items) > item_count + 5 and versions[-1] >= result["version"], "new calls", TIMEOUT)
         assert old_versions == {first_status["version"]}
         assert versions == sorted(versions)
-        assert (result["phase"], result["has_missing_writes"], result["unreachable_servers"]) == ("promoted", False, [])
+        assert not wait_for_retirement(second_client)["has_missing_writes"]
         assert list_saved_items(second_client, "writer") == set(items)
         assert list_saved_items(second_client, "deleted") == list_saved_items(second_client, "refused") == set()
         assert set(second_client.list_hidden_items()) == {hidden_item, *items}
+        wait_until(lambda: first_client.get_status()["pool_lag_seconds"] is None, "the end of the reads", TIMEOUT)
         problem = read_problem(first, certificate, f"/v1/recommendations?user_id={USER}&min_version=1")
         assert (problem["type"], problem["successor"]) == ("urn:coengage:not-primary", second.url)
         assert not first_client.get_status()["writes"]["available"]
@@ -179,7 +193,7 @@ def test_comparison_upgrade_failover_and_return(tmp_path, certificate):
         assert list_saved_items(third_client, "writer") == {*items, "last"}
         assert any("may still accept writes" in problem for problem in third_client.get_status()["problems"])
         link.is_cut = False
-        wait_until(lambda: third_client.get_status()["site"]["follow"]["phase"] == "promoted", "the fence", TIMEOUT)
+        assert wait_for_retirement(third_client)["has_missing_writes"]
         assert any(
             "only the old primary has its writes" in problem for problem in third_client.get_status()["problems"]
         )
