@@ -37,7 +37,7 @@ A log from before the last change has another quorum: a former sole member elect
 its owner, nothing shows that, which is the documented limit for a majority of old disks. A sole node waits 1.5 s at its start to be told, and clients refuse an older set than they know.
 
 etcd's learners would let a new member catch up and be verified before the quorum counts it. They refuse linearizable reads, on which the supervisor's checks
-rest, so we didn't build that. The price is the one long gap below.
+rest, so we didn't build that. The price is most of the long gaps below.
 
 ## The simulation
 
@@ -55,8 +55,8 @@ rest, so we didn't build that. The price is the one long gap below.
 0.5.1 has that fault too: a disk from the history that `recover` had given up returned with a higher term, and won the next restart. A node that has missed a
 recovery now discards its log.
 
-12,000 schedules of the final rules had 11,490 completed changes, 336,030 faults and 48,281 lost disks, and lost no write. They
-called `recover` 67 times after their last fault. Three mutations fail in them. Three others survived 2,500 schedules each, so those rules rest on reasoning: an obsolete log is discarded, no lagging
+12,000 schedules, before the last change under the wrong guesses, had 11,490 completed changes, 336,030 faults and 48,281 lost disks, and lost no write. They
+called `recover` 67 times after their last fault. 6,000 schedules after that change lost none either. Three mutations fail in them. Three others survived 2,500 schedules each, so those rules rest on reasoning: an obsolete log is discarded, no lagging
 member starts beside one, and a new node starts excluded.
 
 ## How processes learn the set
@@ -70,6 +70,8 @@ directory it adds a second authority, which costs one rolling restart.
 
 `coengage up` derives its ports and socket names from positions in the list, so its set stays fixed.
 
+A running build's replaced segments are not in the catalog, so a new node doesn't copy them. If two changes in one build remove their copies, the build fails and is repeated.
+
 ## Results
 
 `python -m tests.faults.set_campaign` goes from 1 node to 3, 5 and 3, and replaces each host, under the history checker's load. One machine with
@@ -78,10 +80,18 @@ directory it adds a second authority, which costs one rolling restart.
 | Run | Operations | Gaps of the nine changes, s | Violations |
 | --- | --- | --- | --- |
 | `--no-faults` | 78,103 | 0.5, 0.3, 0.5, 0.5, 1.3, 1.6, 0.5, 0.4, 1.7 | None |
-| `--seed 1` | 114,527 | 0.4, 0.3, 2.2, 0.3, 0.9, 1.5, 1.8, **18.4**, 0.3 | No loss. The last step, a server's restart, took 65 s at the highest load, and 60 are allowed. |
+| `--seed 1`, an early version | 114,527 | 0.4, 0.3, 2.2, 0.3, 0.9, 1.5, 1.8, **18.4**, 0.3 | Availability: a server's restart at the highest load exceeded the allowed 60 s |
+| `--seed 2`, an early version | 113,406 | 0.5, 0.5, 1.2, 0.6, 1.1, **41.0**, 1.5, 1.4, **7.8** | None |
+| `--seed 2` | 103,742 | 0.5, 0.4, 2.1, 0.5, 1.4, **12.7**, 1.5, 0.5, **9.0** | None |
+| `--seed 3` | 88,972 | **9.2**, 0.3, 0.3, 0.3, 1.3, **15.8**, **12.4**, **7.9**, 1.7 | None |
 
-**The bold gap misses the target.** A remaining node was killed for 12 s just after the switch of a replacement, before the new member had started. That
-is two of three nodes, so writes wait for its return. No call of the Python client failed.
+No write was lost, and no call of the Python client failed. **The bold gaps miss the target of one election.** Each fault hit a node that the quorum needed in those seconds:
+
+| Fault | Why writes waited |
+| --- | --- |
+| A remaining node of three, just after a replacement's switch | The new member had not started, so two of three were missing until the node returned. |
+| An old disk on a remaining node, while four became three | A switch blocks exclusions, so that node rejoined only while the leaving one had stopped. |
+| The second of two nodes | Both are the majority. |
 
 Three storage nodes that 0.5.1 had created and filled opened, got a second authority, and had one node replaced (one run).
 
@@ -89,4 +99,6 @@ Three storage nodes that 0.5.1 had created and filled opened, got a second autho
 
 - We expected the obsolete-log rule to cover a former sole member's snapshot. In the first real run, that member had started before its peers' first request, joined
   the real leader with its own entries, and passed the comparison. A sole node that has missed a switch now discards its member.
+- A leaving member stopped at once, like an excluded one. With another node down, it then started and stopped every 6 s, which was the gap of 41 s. It now votes until the
+  others can remove it.
 - A cancelled node kept copying, because nobody polls a node outside the set. It now polls the others.
