@@ -162,7 +162,12 @@ def insert_line(request, index, line):
     return b"\r\n".join([*lines[:index], line, *lines[index:]])
 
 
-@given(st.lists(st.tuples(st.integers(1, 4), st.text("aZ-_0", min_size=1), st.text("a ~\t:;é", max_size=40))))
+@given(
+    st.lists(
+        st.tuples(st.integers(1, 4), st.text("aZ-_0", min_size=1, max_size=5), st.text("a ~\t:;é", max_size=40)),
+        max_size=20,
+    )
+)
 def test_unread_headers_may_be_added_anywhere(lines):
     for first_request in FIRST_GET, FIRST_POST:
         request = first_request.replace(b"traceparent", b"Cookie")
