@@ -77,6 +77,7 @@ def generate_traffic(graph, seed, event_count):
 @example(seed=1, ranking=RankingConfig(fusion=create_random_network(1), head_limit=0.01), event_count=3000)
 @example(seed=1, ranking=RankingConfig(fusion=create_random_network(1), soft_head_limit=0.01), event_count=3000)
 @example(seed=2, ranking=RankingConfig(soft_head_limit=0.01, entry_budget=256), event_count=100)
+@example(seed=233, ranking=RankingConfig(seed_rank_limit=48), event_count=1000)  # A strong event arrives late.
 @example(seed=3, ranking=RankingConfig(fusion=create_random_network(3, depth=64)), event_count=3000)
 @example(seed=4, ranking=RankingConfig(fusion=create_random_network(1, 100), soft_head_limit=0.01), event_count=3000)
 def test_responses_match_reference(tmp_path_factory, seed, ranking, event_count):

@@ -95,12 +95,14 @@ def _sort_by_time(engagements: Array[Engagement], count: int) -> None:
 
 
 @compile_inline
-def _sum_newer_strengths(engagements: Array[Engagement], known_count: int, time_ms: int) -> float:
-    total = 0.0
+def _get_min_older_rank(engagements: Array[Engagement], known_count: int, time_ms: int, max_level: int) -> float:
+    """Return a lower bound of the rank of any item up to `time_ms`. `max_level` covers those not in `engagements`."""
+    newer_strength = 0.0
     for row in range(len(engagements)):
-        is_counted = (engagements[row].time_ms > time_ms) & (engagements[row].key < known_count)
-        total += STRENGTHS[engagements[row].level] if is_counted else 0.0
-    return total
+        is_newer, level = engagements[row].time_ms > time_ms, engagements[row].level
+        newer_strength += STRENGTHS[level] if is_newer & (engagements[row].key < known_count) else 0.0
+        max_level = max_level if is_newer else max(max_level, level)
+    return newer_strength / STRENGTHS[max_level]
 
 
 @compile_helper
@@ -115,10 +117,9 @@ def _collect_engagements(selector: SeedSelector, live: LiveState, profile: Profi
         block, start = get_block(ring, position), count
         prefetch_allocation(ring, previous_position)
         if count >= rank_limit:
-            newer_strength = _sum_newer_strengths(
-                engagements[:count], live.items.known_count, 1000 * max(block.max_time, history.newest_time)
-            )
-            if newer_strength >= rank_limit * STRENGTHS[max(block.max_level & LEVEL_MASK, history.max_level)]:
+            time_ms = 1000 * max(block.max_time, history.newest_time)
+            max_level = max(block.max_level & LEVEL_MASK, history.max_level)
+            if _get_min_older_rank(engagements[:count], live.items.known_count, time_ms, max_level) >= rank_limit:
                 break
         for row in range(len(events) - 1, -1, -1):
             engagement, key, level = engagements[count], keys[row], events[row].level
