@@ -92,6 +92,17 @@ By their layout, those have 1.1 GB at 290M nodes, and the small machines take 85
 
 The changes of that run had 37 MB/s before compression. Swapping whole groups would avoid the first snapshots, but zones, and not groups, choose the sources.
 
+`benchmarks.swap_load` on the quiet machine: 5 shards of 4 replicas with TLS, 1.5M nodes, 40,000 requests/s. One run per commit, with the same events per shard as 463,000 and 2.5M events/s in 10 shards.
+The later commit also has compact blocks and cheaper forwarding, and its host withheld 2 cores, so no change is isolated.
+
+| Events/s | Flagged, routed and plain: f363f54a | 89911aae | Acknowledgement p99, ms | Cores of the 20 main processes |
+| --- | --- | --- | --- | --- |
+| 230,000 for 15 s | None | None | 248; 261 | 5.7; 7.3 |
+| 1.25M for 20 s | 51%; 72% | **8%; 25%** | 617; 424 | 14.8; 16.1 |
+| 2.5M for 15 s, which saturates the machine | 91%; 87% | 91%; 88% | 3,245; 3,522 | 13.0; 12.9 |
+
+**So a burst still sets the flag,** mostly for late streams. Applying counter parts is a receiver's largest cost, and shares a frame and a lock with the pool's words.
+
 **Two faults that a review found.** A shard counted an item's live events in one byte, and assumed that an item with 256 has a counter part. If another item had taken that row, deleting the
 version's users blocked the item. A small hash table now has the carries. And a replica whose log had lost a deletion flagged its own responses, but not those of its subscribers.
 

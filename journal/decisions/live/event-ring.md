@@ -103,7 +103,10 @@ A server applies 1.3M to 1.4M events/s on 2.6 cores, while a third of the machin
   Splitting it by cluster needs change bitmaps whose words no two threads share.
 - Each step waits for its slowest thread. Under a load average of 100, steps took about ten times as long.
 
+A bot that repeated one item held a shard at 65,000 events/s, because each event compared 10,000 fingerprints one by one. They are now an array of the block, and are compared
+in vectors: 155,000 to 226,000 events per CPU-second on a busy machine.
+
 Not measured: 10 shards at 5M events/s, runs of 5 minutes, and 2.2B items. The page index of changed attributes still takes a page of memory for a change of an untouched
 range of items, up to a quarter of a byte per item and attribute.
 
-One fault campaign (`--config small_memory`, 9 faults of servers, with a wrap) had no violation. Its flood now comes from one user per 8 batches, because new items' IDs no longer count as events.
+One fault campaign (`--config small_memory`, 9 faults of servers, with a wrap) had no violation. Its flood now exceeds a partition in one batch, so that no build can prevent the wrap.
