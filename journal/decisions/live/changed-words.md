@@ -103,6 +103,15 @@ The later commit also has compact blocks and cheaper forwarding, and its host wi
 
 **So a burst still sets the flag,** mostly for late streams. Applying counter parts is a receiver's largest cost, and shares a frame and a lock with the pool's words.
 
+Two swaps under load ran on the shared machine, with 3 shards of 4 replicas in cgroups. Their tables were small, so they show no long handover. The quiet run ended before its swap.
+
+| Nodes; events/s; requests/s | Machine | Until the commit; the second half, s | Flagged | Refused | Fullest server, of its limit |
+| --- | --- | --- | --- | --- | --- |
+| 600,000; 100,000; 16,000 | A load near 40, and a raised priority | 15; 12 | **0 of 1.44M** | **0** | 1,104 of 1,600 MiB |
+| 1M; 140,000; 26,000 | A load near 95 | 40; not recorded | 52%, also before the swap | 6.5%, for overload | 1,381 of 1,700 MiB |
+
+A campaign of 5 faults during swaps of 8 servers (seed 13, 70,583 operations) had no violation, and again no case of `shard_isolation`.
+
 **Two faults that a review found.** A shard counted an item's live events in one byte, and assumed that an item with 256 has a counter part. If another item had taken that row, deleting the
 version's users blocked the item. A small hash table now has the carries. And a replica whose log had lost a deletion flagged its own responses, but not those of its subscribers.
 
