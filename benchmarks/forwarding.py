@@ -38,7 +38,7 @@ def measure_clients(cluster, population, name, process_rate, seconds):
 
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--directory", required=True, type=Path, help="Keeps the build for later runs.")
-@click.option("--nodes", default=1_000_000)
+@click.option("--nodes", default=500_000)
 @click.option("--shards", default=10)
 @click.option("--rate", "rates", multiple=True, default=[2200, 7000], help="Requests/s per process. Repeatable.")
 @click.option("--clients", "names", multiple=True, default=list(CLIENT_OPTIONS), type=click.Choice(CLIENT_OPTIONS))

@@ -3,6 +3,8 @@
 **Problem.** A local batch passed through about 60 Python calls and 8 kernels. That took 14 to 20 µs with warm caches, and a request that
 woke an idle process cost 203 to 235 µs ([low-rates.md](../log/low-rates.md)).
 
+[Forwarding in kernels](forwarding.md) has since extended the permit, and split the kernel into three.
+
 Unless noted, figures are single runs on a shared Xeon (Emerald Rapids), with 10M nodes, one shard, one request process and no fusion network.
 
 ## Options

@@ -40,4 +40,26 @@ Only the last was built.
 
 ## Results
 
-RESULTS
+Three alternating runs of `benchmarks.forwarding --nodes 500000 --rate 2200` on an AMD EPYC, beside other benchmarks on 32 cores. Mixed clients are half routing and half plain.
+The parts were not measured one by one.
+
+| Clients | CPU-µs per response, f55f7c04 | 06b9f577 | p50 / p99 in ms of the worst run, before | After |
+| --- | --- | --- | --- | --- |
+| Routing | 118, 124, 124 | 131, 127, 130 | 0.7 / 3.2 | 0.7 / 2.8 |
+| Plain, 90% forwarded | 243, 243, 246 | **127, 119, 129** | 7.7 / 14.4 | 8.5 / 15.7 |
+| Mixed; the latency is the plain ones' | 217, 229, 224 | **117, 118, 115** | 6.9 / 13.2 | 8.0 / 14.8 |
+
+A forwarded request now costs what a routed one does, instead of twice as much. That flatters it: at this rate a routed request wakes its process, while
+forwarded ones share batches of 8 ms. We did not compare them at a rate at which both are batched. With two saturated shards, where half of the plain requests are forwarded, the capacities were
+49,000 to 54,000 for plain and 53,000 to 57,000 for routing clients.
+
+**Routed requests became 5% dearer at this rate,** probably because a wakeup now makes three kernel calls instead of one. Other commits lie between the two.
+
+In a profile of mixed clients on a busy Xeon, kernels had 50% of the time, Linux 20%, Python with its event loop 19% and OpenSSL 6%. That machine
+made many calls late, so Python adopted more than it would otherwise.
+
+## What remains
+
+- A server that lags behind the log, or is between two versions, still [forwards through aiohttp](lagging-server.md).
+- A pipelining client's responses complete out of order, and Python sends those.
+- Messages that exceed a turn of 20 ms, and those of a version that the receiver doesn't serve yet, are answered one by one in Python.

@@ -28,6 +28,9 @@ Every 3 s it tries the whole length again, because closed-loop clients that fit 
 
 A queue of up to 128 requests is never shed, because one Python client keeps 100 outstanding per server.
 
+Peers' requests get turns of up to 20 ms, which is longer than the clients' batches. Forwarding is cheap, so with equal turns a server would pass on more than
+its peers can rank, and they would shed requests that have already cost two messages. The clients' queue measures the time that peers take, and shortens itself.
+
 **Failure.** At first a backlog ended only when a turn found a short queue. A client that sent 250 pipelined requests, waited, and
 sent the next 250 then looked like a standing queue, and was shed by a process that was idle in between. Now an empty queue ends it.
 
@@ -60,7 +63,7 @@ whenever the additional batches, at 0.5 ms each, would keep the utilization belo
 
 ## What remains
 
-- A request that costs far more than ten plain ones still makes a turn long, because a batch has at least 128 requests.
+- A request that costs far more than ten plain ones still makes a turn long, because a batch has at least 64 requests.
 - A lagging server forwards similar users, explanations and batches to any current server, which may ask the lagging shard again.
 - Python parses a similarity or explain request before it can refuse it.
-- Nothing was measured with more than two shards, where a batch of 128 requests needs many small messages.
+- Nothing was measured with more than two shards, where a batch needs many small messages.

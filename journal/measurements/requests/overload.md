@@ -40,7 +40,36 @@ After a pause of 0.3 s at half load, 0.5.1 had no goodput for the remaining 6.7 
 The run showed two faults. Accepted requests took about as long as the hedge delay, so many were answered twice. And at half load the p99 was
 often 35 ms, because the batch interval had reached 16 ms: with the third client, up to 2.5% of the requests then failed without any overload.
 
-## The current design (f11a0ef)
+## With forwarding in kernels (06b9f577)
+
+Peers' requests get turns of 20 ms instead of 6, and an overloaded batch may have 64 requests instead of 128. Three clusters ran at a time. The cells omit the
+overload's first second, whose p99 was 18 to 159 ms. The capacities were 49,000 to 57,000, and 41,000 to 51,000 with TLS. In parentheses is a variant
+whose queue holds 5 ms while it sheds, instead of 10. Empty cells and the pause were not run.
+
+| Client | Route, protocol | 1.5 times | 3 times | 10 times |
+| --- | --- | --- | --- | --- |
+| Fixed pool | Routing | 0.90, 18 (0.96, 15) | | 1.07, 32 (1.06, 26) |
+| | Plain | 0.97, 40 (0.86, 27) | 1.07, 22 (0.88, 13) | 0.99, 28 (1.00, 23) |
+| | Routing, TLS | | 0.86, 42 (0.80, 42) | |
+| | Plain, TLS | 0.91, 27 (0.92, 42) | | 0.93, **55** (0.86, 42) |
+| Timeouts | Routing | 1.00, 13 (1.02, 12) | | 1.12, 21 (1.20, 19) |
+| | Plain | 0.83, 32 (0.84, 33) | 0.97, 26 (1.02, 30) | 0.90, 49 (0.91, 47) |
+| | Routing, TLS | | 0.82, 35 (0.78, 37) | |
+| | Plain, TLS | 0.88, **70** (0.87, 79) | | 0.90, **67** (0.82, 67) |
+| Retries and hedges | Routing | 0.96, **51** (0.90, 44) | | 1.14, 24 (1.18, 22) |
+| | Plain | 0.85, **73** (0.82, 70) | 0.93, **76** (0.86, 57) | 0.92, **65** (0.95, 40) |
+| | Routing, TLS | | **0.74, 67** (0.60, 82) | |
+| | Plain, TLS | **0.66, 85** (0.67, 82) | | **0.76, 65** (0.85, 67) |
+
+The goodput is above 80% in 21 of 24 cells, and 14 also have a p99 under 50 ms. From 1 to 3 s after the overload, the p99 was 7 to 35 ms, and requests failed in one cell (0.5%).
+The variant trades goodput for latency, within the noise of single runs, so the queue stays at 10 ms.
+
+Nine of the ten misses have clients that open connections during the overload. We suppose, but have not measured, that the slow requests are those that
+wait for a new connection, which gets a twentieth of the time, and are then answered through their hedge, which starts after 30 ms.
+
+With one of four replicas five times slower, the p99 of two runs went from 15.1 and 15.7 to 15.7 ms for plain clients, and from 7.6 and 10.9 to 8.0 and 7.6 ms for the Python client. No plain request failed.
+
+## The second design (f11a0ef)
 
 Its queues hold 10 ms while they shed, batches follow the new rule for the interval, and connections get a twentieth of the time. It ran only on
 **a machine with a load of about 28 on 32 cores,** so these figures don't compare with those above. The capacity was 49,400. The cells omit the overload's first
