@@ -17,14 +17,15 @@ from coengage.events.read_options import ReadOptions
 from coengage.events.tables import ReadReport, read_event_table, read_source
 from coengage.log.archive.bundle import expand_bundles
 from coengage.log.archive.import_marks import read_import_marks
+from coengage.log.archive.location import Location
 from coengage.log.backup.creation import back_up_log
 from coengage.log.backup.restoration import BackupReader, restore_log
 from coengage.log.imports import importer as importer_module
 from coengage.log.imports import service, worker_pool
 from coengage.log.imports.access import check_paths
 from coengage.log.imports.importer import plan_bundles
-from coengage.log.imports.inputs import list_stored_inputs, open_import_file
-from coengage.log.imports.jobs import cancel_job
+from coengage.log.imports.inputs import list_import_files, list_stored_inputs, open_import_file
+from coengage.log.imports.jobs import ImportOptions, ImportRequest, JobInput, cancel_job
 from coengage.log.imports.messages import ListedFile
 from coengage.log.metadata.catalog import read_catalog
 from coengage.log.metadata.recovery import give_up_segments
@@ -40,6 +41,7 @@ from tests.support.cluster_storage import StorageCluster
 from tests.support.damaged_log import run_fast_maintenance, wait_for_damaged_names
 from tests.support.event_log import FUTURE_MS, open_log
 from tests.support.importing_log import open_importer, pause_calls
+from tests.support.s3 import run_s3_server
 from tests.support.waiting import wait_until_async
 
 SEGMENT_ROW_COUNT = 5000
@@ -97,6 +99,18 @@ def test_downloaded_file_is_read_without_further_requests(tmp_path):
     path.unlink()
     [events] = read_source(source, ReadOptions(), None, 0, ReadReport())
     assert events["item_id"].to_pylist() == ["tent"]
+
+
+def test_worker_reads_all_files_with_one_client_of_its_own_environment(tmp_path, monkeypatch):
+    with run_s3_server(tmp_path) as server:
+        for name in "ab":
+            Location(server.get_url("lake")).write_file(f"{name}.csv", f"user_id,item_id\nana,{name}\n".encode())
+        with monkeypatch.context() as patch:
+            patch.setenv("AWS_ENDPOINT_URL", f"http://{server.address.replace('127.0.0.1', 'localhost')}")
+            files = list_import_files(JobInput(ImportRequest(["s3://bucket/lake"], ImportOptions(), ""), ("click",)))
+        first, second = (open_import_file(file, may_download=True) for file in files)
+    assert first.filesystem is second.filesystem and b"localhost" not in pickle.dumps(first.filesystem)
+    assert (first.sample[-2:], second.sample[-2:]) == (b"a\n", b"b\n")
 
 
 async def test_large_file_becomes_several_segments_with_its_values(log, importer):
@@ -328,7 +342,8 @@ def test_paths_name_no_keys_and_no_other_endpoint():
     query = "?scheme=http&endpoint_override=127.0.0.1:1"
     for paths in ["/lake"], ["s3://lake/day=?/*"], [f"s3://lake{query}"]:
         check_paths(paths, f"s3://archive{query}")
-    for paths in ["lake"], ["/lake", "s3://lake"], ["s3://key:secret@lake"], [f"s3://lake{query}0"]:
+    mixed_urls = ["s3://lake", f"s3://lake{query}"]
+    for paths in ["lake"], ["/lake", "s3://lake"], ["s3://key:secret@lake"], [f"s3://lake{query}0"], mixed_urls:
         with pytest.raises(InvalidInputError):
             check_paths(paths, f"s3://archive{query}")
 

@@ -7,7 +7,7 @@ We read that run's counters again, by process and by task. **No change below was
 
 | Phase | Evidence | Limit |
 | --- | --- | --- |
-| The import | Each of the 12 machines of MinIO received 300 MB/s, while the workers together received about 250 | Requests. A distributed MinIO moves megabytes between its machines for each one, however small its range. |
+| The import | One machine of MinIO received 300 MB/s and sent 210, while all workers together received about 250 | That machine, through which all files were read: see below |
 | The three products, 92 s | The event loops took under 0.1 cores. A core per machine was busy outside the worker, and one was idle. | The tunnel's one thread, at 177 MB/s each way. So the time follows the bytes. |
 | `aggregate`, `index`, `sample` | The controller took 0.7 to 0.8 cores | Nearly the dispatch |
 | All stages with many tasks | Their tasks' durations, spread over all threads, are 45 s less than the stages' | Tails, with 2.7 tasks per thread on unequal machines |
@@ -29,8 +29,12 @@ is converted while the other transfers. Larger files are read as before, because
 Tasks now also share a bundle, and read 64 slots of 4 segments: about 7,000. Both counts are calculated. The price is that hardly any part
 is then merged on the worker that split it, where about half were.
 
-**Not found:** the cause of the missed heartbeats. In that run it was one worker, once, and its tasks were repeated. We had guessed that a call of Arrow holds the GIL while it waits for S3.
-With every request delayed by 0.5 s, no thread waited longer than 0.16 s, and no worker of the four imports above stalled for 0.5 s.
+**The main cause was another one,** which only a run of 290M nodes showed. Each listed file carried a pickled S3 client with the listing worker's endpoint, so all
+workers read through one machine of MinIO. And while S3 was saturated, a stack dump found a thread in the unpickling of such a client, with the event loop waiting for the GIL.
+That missed the heartbeats: with twice the tasks, 10 to 30 of 60 workers counted as down, and nothing was saved after 110 s. A worker now reads all files with one client from its own environment.
+A patch to that effect left no worker down, and had read 63% after 45 s.
+
+**Wrong guesses:** that the one machine whose counters we read was typical, and that a delay would reproduce the stall. With every request delayed by 0.5 s, no thread waited longer than 0.16 s.
 
 ## Narrower operand rows
 

@@ -23,7 +23,10 @@ def check_paths(paths: Sequence[str], archive: str) -> None:
     if not is_on_s3(paths) and not all(Path(path).is_absolute() for path in paths):
         raise InvalidInputError("an import on workers needs either only absolute paths, or only s3:// URLs")
     archive_url = S3_URL.fullmatch(archive)
-    for url in filter(None, map(S3_URL.fullmatch, paths)):
+    urls = list(filter(None, map(S3_URL.fullmatch, paths)))
+    if len({url[3] for url in urls}) > 1:
+        raise InvalidInputError("all s3:// URLs of an import on workers must have the same parameters")
+    for url in urls:
         if "@" in url[1] or url[3] not in (None, archive_url and archive_url[3]):
             raise InvalidInputError(
                 "an s3:// URL for the workers can't have keys, or other parameters than log.archive: "
