@@ -60,3 +60,4 @@ tests/log/test_cut_memory.py has an expected failure for the segment, and tests/
 `index` 87%, `merge` 78%, `aggregate` 60%, `sample` 54%, the ID table of 7.8M UUIDs 50%, `item-edges` 39%, and all others at most 20%. `train` had a
 small graph's records there. `encode` had been one task per slot, and is now one per partition. A worker's tasks share one copy of the codebooks and
 of the default encoder. The unmerged segment remains: its block has one checksum, so it must be fetched whole.
+With [our own hash table of IDs](../../decisions/build/large-build-costs.md#cpu), `index` takes 55% and `merge` 45%, so `aggregate` is the largest.

@@ -7,7 +7,8 @@ We read that run's counters again, by process and by task. **No change below was
 
 | Phase | Evidence | Limit |
 | --- | --- | --- |
-| The import | One machine of MinIO received 300 MB/s and sent 210, while all workers together received about 250 | That machine, through which all files were read: see below |
+| The import | One machine of MinIO received 290 MB/s, and the other eleven about 25 each | That machine, through which all files were read: see below |
+| `split` | All twelve received 80 to 125 MB/s | Presumably the latency of a task's 50 requests |
 | The three products, 92 s | The event loops took under 0.1 cores. A core per machine was busy outside the worker, and one was idle. | The tunnel's one thread, at 177 MB/s each way. So the time follows the bytes. |
 | `aggregate`, `index`, `sample` | The controller took 0.7 to 0.8 cores | Nearly the dispatch |
 | All stages with many tasks | Their tasks' durations, spread over all threads, are 45 s less than the stages' | Tails, with 2.7 tasks per thread on unequal machines |
@@ -34,7 +35,7 @@ workers read through one machine of MinIO. And while S3 was saturated, a stack d
 That missed the heartbeats: with twice the tasks, 10 to 30 of 60 workers counted as down, and nothing was saved after 110 s. A worker now reads all files with one client from its own environment.
 A patch to that effect left no worker down, and had read 63% after 45 s.
 
-**Wrong guesses:** that the one machine whose counters we read was typical, and that a delay would reproduce the stall. With every request delayed by 0.5 s, no thread waited longer than 0.16 s.
+**Wrong guesses:** that the first machine whose counters we read was typical, so that MinIO multiplied each request's bytes. And that a delay would reproduce the stall. With every request delayed by 0.5 s, no thread waited longer than 0.16 s.
 
 ## Narrower operand rows
 

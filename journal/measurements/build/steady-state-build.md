@@ -1,6 +1,6 @@
 # A steady-state build, against release 0.5.1
 
-The target is 40% of 0.5.1's CPU time, and 170 written bytes per event. **The CPU time is missed, at 56%. The bytes are met: 130, from 228.**
+The target is 40% of 0.5.1's CPU time, and 170 written bytes per event. **The CPU time is missed, at 56% on an idle EPYC, and later at 42% on a busy Xeon. The bytes are met: 130, from 228.**
 
 ## CPU time by stage
 
@@ -30,6 +30,9 @@ Commit 65c9dc09 took 60% (1,946, 1,792 and 1,880 ns against 3,560, 3,151 and 3,1
 [The kernels' entry](../../decisions/build/build-kernels.md) has each change, and the recall. A single pair of runs on an overloaded Xeon with AVX-512 gave 45%.
 `codebooks` rose from 9 to 26 ns with the new k-means, whose calls are too small in this graph.
 
+With [the later changes](../../decisions/build/large-build-costs.md), and 4 threads of a Xeon with AVX-512 at load averages of 40 to 85, alternating runs took 2,730, 2,668 and 2,695 ns
+against 6,137, 6,378 and 6,368: 42%. Most of the difference from 56% is the machine. The EPYC's runs were not repeated.
+
 The bytes count all copies that a cluster writes. The files of a build take at most 87 bytes per event at one time, from 149.
 
 ## `Recommender.fit`
@@ -43,7 +46,14 @@ Xeon whose load was 70 to 160 on 32 cores, so only the CPU times can be compared
 | 49M events | 434, 430 | 259 (one run) | 525 (one run) |
 | 99,000 events with an empty kernel cache, one simultaneous run | 329 | **609** | |
 
-A small fit gains nothing. In a profile, products took a quarter of its samples, and ranking the trials' queries a sixth.
+A later series on the same busy machine, with the large log on 6 cores:
+
+| Seconds, and CPU-s | Release 0.5.1 | After | implicit's item-kNN |
+| --- | --- | --- | --- |
+| 99,000 events, four alternating runs | 24 to 26, and 52 to 55 | **30 to 37, and 62 to 66** | 0.8 to 1.1, and 2.7 to 3.9 |
+| 49M events, one run | 156, and 523 | 99, and 296 | 134, and 625 |
+
+A small fit has become slower. In a profile, products took a quarter of its samples, and ranking the trials' queries a sixth.
 The build's kernels account for 5 s of the longer compilation. We did not divide the rest among the request and live kernels.
 
 ## With transfers
@@ -60,6 +70,18 @@ nodes and 16M events, with TLS, a broadcast, and links that limit nothing.
 | Sent by `pagerank`, MB | 2,030 | 1,490 |
 
 [The transfers' entry](../../decisions/build/build-transfers.md) has the runs on slow links.
+
+## Slow and lost workers
+
+`benchmarks.build --nodes 3000000 --workers 16 --threads 2 --no-tune --runs 4 --fault slow --fault pause`, on an idle EPYC of 32 cores. The fault starts with `item-edges`.
+
+| Worker | Seconds from the request until the version is served | Median, over the faultless one | Target |
+| --- | --- | --: | --: |
+| No fault | 19.8, 26.1, 20.2, after a first build of 29.5 | | |
+| It runs a tenth of the time | 23.9, 27.8, 22.6, 23.2 | **17%** | 15% |
+| It is paused until the end | 25.0, 22.7, 29.2, 24.4 | 22% | 50% |
+
+The faultless builds differ by more than the miss. In the last series, either fault added about 3 s to `item-edges`, which included the repetition of four tasks of three stages.
 
 ## What stands in the way
 
