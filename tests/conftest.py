@@ -1,5 +1,6 @@
 import structlog
 from hypothesis import HealthCheck, settings
+from hypothesis.internal.conjecture import providers
 
 pytest_plugins = [
     "tests.support.ports",
@@ -18,3 +19,5 @@ settings.register_profile(
     "seeded", derandomize=True, deadline=None, max_examples=50, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("seeded")
+# Hypothesis also draws the constants of all imported local modules, so examples would depend on the preceding tests.
+providers._get_local_constants = providers.Constants

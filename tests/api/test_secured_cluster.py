@@ -135,7 +135,13 @@ def test_server_conforms_to_its_openapi_document(cluster, certificate, tmp_path)
     shutil.copy(Path(__file__).with_name("schemathesis_hooks.py"), tmp_path / "hooks.py")
     command = [Path(sys.executable).with_name("schemathesis"), "run", f"{cluster.url}/openapi.json", "--checks=all"]
     command += ["--tls-verify", certificate, "--header", f"Authorization: Bearer {API_KEYS['admin']}"]
-    command += ["--seed=1", "--max-examples=25", "--request-timeout=120", "--phases=coverage,fuzzing"]
+    command += [
+        "--seed=1",
+        "--max-examples=25",
+        "--request-timeout=120",
+        "--max-response-time=120",
+        "--phases=coverage,fuzzing",
+    ]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     responses = [json.loads(line) for line in (tmp_path / "responses.jsonl").read_text().splitlines()]

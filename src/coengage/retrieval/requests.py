@@ -66,6 +66,7 @@ class Request(NamedTuple):
         check_range("byte length of user_id", len(self.user_id), 0, MAX_ID_BYTES)
         check_range("count", self.count, 1, MAX_COUNT)
         check_range("bit mask of sources", self.sources, 1, ALL_SOURCES)
+        check_range("hash of scenario", self.scenario, 0, 2**32 - 1)
         check_range("length of seed_items", len(self.seed_items), 0, MAX_SEED_ITEMS)
         check_range("length of exclude_items", len(self.exclude_items), 0, MAX_EXCLUDE_ITEMS)
         for length in {*map(len, self.seed_items), *map(len, self.exclude_items)}:
