@@ -72,6 +72,20 @@ So two of five real logs save a fifth of the engine for 0.1 to 0.3% of recall, a
 The bold ones and the inlining stay. The filter's old loop had 24 instructions and a load per cell, so only about 7 misses were in flight. It still reads 2,800 cells,
 and costs 2 plain requests. On pruned lists its hop reads more.
 
+## The whole cluster
+
+**The comparison with 0.5.1 on 10M nodes is not measured.** Its one attempt filled the disk while both commits built their graphs. Before that, 100 of 100 rankings of commit 8ecc1f51
+equalled the reference. [The last comparison](default-serving-on-format-7.md#with-the-ring-and-changed-words) therefore stands, and the changes above take about 3% off a plain request's engine.
+
+One profile of `benchmarks.serving` on 1M nodes, without tuning, at 30,000 requests/s on the overloaded machine:
+
+| Process | Kernels | Python, NumPy and Arrow | Linux |
+| --- | --: | --: | --: |
+| Request | 48% | 23% | 27% |
+| Main | 28% | 55% | 9% |
+
+The main processes took 102, 59 and 34 µs per response at 10,000, 30,000 and 50,000 requests/s, in runs that all had failures. So their cost at these rates seems to follow frames and segments, and not events.
+
 ## Not built
 
 - **The ID in the counter's cache line** would remove up to 200 pages, or 12 to 20% of the engine. A counter has no room for it, a UUID would double the table, and a forwarded request's IDs are written on another server.
