@@ -5,11 +5,15 @@ import json
 from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from coengage import AsyncClient
 from coengage.client.connection import Endpoint, Response
+from coengage.config import parse_config
 from coengage.core.errors import NotPrimaryError
+from coengage.follow.link import PrimaryLink
+from coengage.follow.messages import FollowRequest, FollowResponse
 from tests.support.clocks import use_virtual_time
 
 URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3, 4)]  # Never contacted.
@@ -74,3 +78,19 @@ async def test_list_without_a_primary_reads_from_the_follower(simulate_servers, 
     simulate_servers({URLS[0]: other_role, URLS[1]: "follower"})
     async with AsyncClient(URLS[:2]) as client:
         assert (await client.get_similar_items("tent")).version == 1
+
+
+async def test_link_with_several_urls_reaches_a_retired_primary(monkeypatch):
+    """Such a server refuses only the follower's requests that require a primary."""
+    expected = FollowResponse(primary_id="old", revision=1, hash_key=b"", recoveries={}, last_version=1, cut_time_ms=0)
+    responses, requirements = [Response(200, msgspec.msgpack.encode(expected)), Response(503, REFUSAL)], []
+
+    def send_request(endpoint, _request):
+        requirements.append(endpoint.requires_primary)
+        return asyncio.ensure_future(asyncio.sleep(0, responses[endpoint.requires_primary]))
+
+    monkeypatch.setattr(Endpoint, "send", send_request)
+    link = PrimaryLink(parse_config({"log": {"follow": ",".join(URLS)}}))
+    assert (await link.send_request(FollowRequest(1, "new", "old", 1, {}, "retire"), 60)).response == expected
+    assert not any(requirements)
+    link.close()

@@ -104,13 +104,13 @@ def is_retrieval(request: Request) -> bool:
 
 
 class EndpointPool:
-    def __init__(self, endpoints: Sequence[Endpoint]) -> None:
+    def __init__(self, endpoints: Sequence[Endpoint], *, prefers_primary: bool = True) -> None:
         if not endpoints:
             raise InvalidInputError("endpoints must hold at least one URL")
         self._endpoints = endpoints
         self._has_succeeded, self._failed_endpoints = False, set[Endpoint]()
         for endpoint in endpoints:  # The list may include a follower, whose versions and log are its own.
-            endpoint.requires_primary = len(endpoints) > 1
+            endpoint.requires_primary = prefers_primary and len(endpoints) > 1
         self._next_index = random.randrange(len(endpoints))
         self._retry_budget, self._hedge_budget = RetryBudget(), RetryBudget()
         # Excess calls wait here without timers, and without hedging against each other.

@@ -34,7 +34,9 @@ class PrimaryLink:
         if not (urls := self._config.log.follow):
             raise CoengageError("log.follow is not set on the leading controller")
         api_key, ca_file = self._config.security.follow_api_key, self._config.security.follow_ca_file
-        self._pool = self._pool or EndpointPool([Endpoint(url, api_key, ca_file) for url in urls.split(",")])
+        if not self._pool:  # A retired primary must still answer, to confirm its retirement.
+            endpoints = [Endpoint(url, api_key, ca_file) for url in urls.split(",")]
+            self._pool = EndpointPool(endpoints, prefers_primary=False)
         try:
             http_request = Request("POST", FOLLOW_PATH, msgspec.json.encode(request))
             body, attempt = await self._pool.send(http_request, timeout, _HEDGE_DELAY)
