@@ -5,6 +5,9 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 from coengage.config.serving import ServingConfig
+from coengage.core.clock import read_clock
+from coengage.log.tail.subscription import LogChunk
+from coengage.roles.server.feed.impression_feed import ImpressionFeed
 from coengage.roles.server.feed.table_stream import TableStream
 from coengage.roles.server.versions import version_loader
 from tests.server.test_live_feed import cluster  # noqa: F401
@@ -68,3 +71,25 @@ async def test_peer_that_has_not_started_its_replay_is_reachable(cluster, monkey
     await sender.apply_log([], 1)
     await receiver.wait_for_streams(1)
     assert not receiver.feed.exchange.has_late_stream(MAX_LAG)
+
+
+async def test_follower_is_flagged_until_streams_and_impressions_have_passed_an_outage(cluster):  # noqa: F811
+    sender, receiver = await cluster.start_server(1), await cluster.start_server(0)
+    loaded, impressions = receiver.loaded, ImpressionFeed(Mock(), Mock())
+    loaded.max_lag, receiver.feed._impressions = MAX_LAG, impressions
+    impressions.listeners.add(receiver.feed._publish_applied_time)
+
+    async def has_reached(offset):
+        await sender.apply_log([], offset)
+        return receiver.feed.exchange._streams[0].applied_offset == offset and not receiver.feed.exchange._heads
+
+    late_read = LogChunk(read_at=read_clock(), offset=1, copy_lag=2 * MAX_LAG)
+    await impressions.apply_chunk(late_read)
+    await receiver.feed.apply_chunk(late_read)
+    await wait_until_async(lambda: has_reached(1), "the stream")
+    await receiver.feed.apply_chunk(current_read := LogChunk(read_at=read_clock(), offset=2, copy_lag=0.1))
+    assert loaded.is_lagging() and loaded.is_pool_degraded()
+    await impressions.apply_chunk(current_read)
+    assert not loaded.is_lagging() and loaded.is_pool_degraded()
+    await wait_until_async(lambda: has_reached(2), "the stream")
+    assert not loaded.is_pool_degraded()

@@ -123,7 +123,7 @@ async def test_replica_that_is_only_one_read_ahead_of_a_late_source_sends_no_sna
     _, second, stream, receiver = await start_servers(cluster)
     await second.apply_log([], 2)
     (exchange := receiver.feed.exchange)._loaded.max_lag = 1000
-    exchange._heads.extend((offset, read_clock() - age) for offset, age in [(2, 400), (3, 200), (4, 0)])
+    exchange._heads.extend((offset, read_clock() - age, 0.0) for offset, age in [(2, 400), (3, 200), (4, 0)])
     exchange._review_sources()
     await wait_until_async(lambda: asyncio.sleep(0.1, second.feed.exchange._sender.subscribers), "a subscriber")
     await asyncio.sleep(0.1)
@@ -165,7 +165,7 @@ async def test_stream_returns_to_the_preferred_replica(cluster, monkeypatch):
 async def test_server_with_many_late_streams_changes_no_source(cluster, late_count, expected_offset):
     exchange = (await cluster.start_server(0)).feed.exchange
     streams = exchange._streams = [Mock(is_behind=Mock(return_value=row < late_count)) for row in range(9)]
-    exchange._heads.append((7, 0.0))
+    exchange._heads.append((7, 0.0, 0.0))
     exchange._review_sources()
     for stream in streams:
         assert [call.args[0] for call in stream.set_overdue_offset.call_args_list] == [expected_offset]

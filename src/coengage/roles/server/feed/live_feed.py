@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
@@ -44,7 +43,7 @@ class LiveFeed:
         # They are fair, which keeps the order.
         self._prepare_lock, self._user_lock, self._write_lock = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
         self._is_active = asyncio.Event()
-        self._impressions, self._applied_at = resources.impressions, 0.0
+        self._impressions, self._applied_at, self._copy_lag = resources.impressions, 0.0, 0.0
         self.exchange = TableExchange(loaded, resources, self._writer.tables, self._write)
 
     def pause(self) -> None:
@@ -122,8 +121,8 @@ class LiveFeed:
         await asyncio.gather(*earlier_tasks)
         self._writer.tables.is_obsolete = chunk.is_obsolete
         self._writer.set_clock(self._clock.get_time_ms())
-        await self.exchange.finish_read(chunk.offset, read_at)
-        self._loaded.set_copy_lag(chunk.copy_lag)
+        await self.exchange.finish_read(chunk.offset, read_at, chunk.copy_lag)
+        self._copy_lag = chunk.copy_lag
         # An obsolete version counts as lagging, so that its reads go to other servers or get the flag.
         self._applied_at = max(read_at - 2 * self._loaded.max_lag, 1e-9) if chunk.is_obsolete else read_at
         self._publish_applied_time()
@@ -131,8 +130,11 @@ class LiveFeed:
 
     def _publish_applied_time(self) -> None:
         """The version lags while the server's impressions do."""
-        limit = max(self._impressions.applied_at, 1e-9) if self._impressions else math.inf
-        self._loaded.set_applied_time(min(self._applied_at, limit))
+        applied_at, copied_until = self._applied_at, self._applied_at - self._copy_lag
+        if self._impressions:
+            limit = max(self._impressions.applied_at, 1e-9)
+            applied_at, copied_until = min(applied_at, limit), min(copied_until, limit - self._impressions.copy_lag)
+        self._loaded.set_applied_time(applied_at, applied_at - copied_until)
 
     async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:
         """Call `write` after all earlier ones, even if this is cancelled."""

@@ -38,8 +38,8 @@ class TableExchange:
         ]
         self._stream_tasks: list[asyncio.Task[None]] = []
         self._activity_count = 0  # At the last log read.
-        # The offset and the start time of each log read that some stream has not reached.
-        self._heads: deque[tuple[int, float]] = deque(maxlen=_MAX_HEAD_COUNT)
+        # The offset, the start time and the `copy_lag` of each log read that some stream has not reached.
+        self._heads: deque[tuple[int, float, float]] = deque(maxlen=_MAX_HEAD_COUNT)
 
     def pause(self) -> None:
         """Stop the streams in both directions."""
@@ -80,12 +80,12 @@ class TableExchange:
     async def close(self) -> None:
         await cancel_tasks(*self._stream_tasks)
 
-    async def finish_read(self, offset: int, read_at: float) -> None:
+    async def finish_read(self, offset: int, read_at: float, copy_lag: float) -> None:
         """Call this when the log is applied up to `offset`, by a read that started at `read_at`."""
         previous_count, self._activity_count = self._activity_count, self._tables.activity_count
         is_small = self._activity_count - previous_count <= _MAX_INLINE_ACTIVITIES
         await self._writes.log(self._tables.merge_counters, is_small)
-        self._heads.append((offset, read_at))
+        self._heads.append((offset, read_at, copy_lag))
         self._update_pool_time()
         self._review_sources()
         if self._sender:
@@ -126,13 +126,13 @@ class TableExchange:
         """Return the offset of the log read that started _LEAD_SHARE after the first one that the source lacks."""
         heads = [head for head in self._heads if stream.is_behind(head[0])]
         min_time = heads[0][1] + _LEAD_SHARE * self._loaded.max_lag if heads else 0
-        return next((offset for offset, read_at in heads if read_at >= min_time), heads[-1][0] if heads else 0)
+        return next((offset for offset, read_at, _ in heads if read_at >= min_time), heads[-1][0] if heads else 0)
 
     def _get_head_offset(self, min_age: float) -> int:
         """Return the offset of the latest log read that some stream has not reached for `min_age` seconds, or 0."""
         max_time = read_clock() - min_age
-        return next((offset for offset, read_at in reversed(self._heads) if read_at <= max_time), 0)
+        return next((offset for offset, read_at, _ in reversed(self._heads) if read_at <= max_time), 0)
 
     def _update_pool_time(self) -> None:
         while self._heads and all(stream.applied_offset >= self._heads[0][0] for stream in self._streams):
-            self._loaded.set_pool_time(self._heads.popleft()[1])
+            self._loaded.set_pool_time(*self._heads.popleft()[1:])

@@ -90,9 +90,9 @@ class ServingSnapshot:
     def get_valid_seconds(self, envelope: Envelope) -> float:
         """Return for how long at least the lease lasts, the log doesn't lag, and `envelope` needs no further flag."""
         loaded, stale_after = self.loaded, self._retriever.config.stale_after
-        lag = max(loaded.get_log_lag(), 0.0 if envelope.pool_degraded else loaded.get_pool_lag())
+        margin = min(loaded.get_log_margin(), math.inf if envelope.pool_degraded else loaded.get_pool_margin())
         fresh_seconds = math.inf if envelope.stale else stale_after - self.state.get_age()
-        return min(self.state.lease_deadline - read_clock(), fresh_seconds, loaded.get_allowed_lag() - lag)
+        return min(self.state.lease_deadline - read_clock(), fresh_seconds, margin)
 
     def check_staleness(self) -> bool:
         """Return whether responses are stale, or raise UnavailableError if the policy refuses them."""

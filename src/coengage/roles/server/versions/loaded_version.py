@@ -23,7 +23,7 @@ from coengage.roles.server.runtime.shared_memory import map_shared_file
 
 Key = TypeVar("Key")
 
-FRESHNESS_BYTES = 24
+FRESHNESS_BYTES = 32
 # A request, a thread or a cancelled task may still use a released version. The sum is longer than any request.
 _COLLECTION_DELAYS = 0, 0.1, 0.3, 1, 3, 6
 
@@ -37,7 +37,7 @@ class VersionLocation(NamedTuple):
     files_path: Path
     live_path: Path
     # Two float64 times of `read_clock`, or 0: the start of the last applied log read, and of the last one that the
-    # changes of all shards have reached. The seconds by which a follower's log trailed at that read follow.
+    # changes of all shards have reached. The seconds by which a follower's log trailed at each of them follow.
     freshness_path: Path
     live_limits: LiveLimits = LiveLimits()
     feedback: FeedbackOptions = NO_FEEDBACK
@@ -74,18 +74,14 @@ class LoadedVersion:
         compile_kernels()
         self.local_shard.touch_pages()
 
-    def set_pool_time(self, applied_at: float) -> None:
+    def set_pool_time(self, applied_at: float, copy_lag: float = 0.0) -> None:
+        """Readers load the time before `copy_lag`, so they never combine it with the lag of an earlier read."""
+        self.applied_at[3] = copy_lag
         self.applied_at[1] = applied_at
 
-    def set_applied_time(self, applied_at: float) -> None:
+    def set_applied_time(self, applied_at: float, copy_lag: float = 0.0) -> None:
+        self.applied_at[2] = copy_lag
         self.applied_at[0] = applied_at
-
-    def set_copy_lag(self, seconds: float) -> None:
-        self.applied_at[2] = seconds
-
-    def get_allowed_lag(self) -> float:
-        """Return the part of `max_lag` that the copy of a primary's log has left."""
-        return self.max_lag - self.applied_at[2]
 
     def is_replayed(self) -> bool:
         return self.applied_at[0] > 0
@@ -97,11 +93,18 @@ class LoadedVersion:
     def get_pool_lag(self) -> float:
         return read_clock() - self.applied_at[1] if self.applied_at[1] else math.inf
 
+    def get_log_margin(self) -> float:
+        """Return the part of `max_lag` that is left by the log's lag, and by that of a follower's copy."""
+        return self.max_lag - self.get_log_lag() - self.applied_at[2]
+
+    def get_pool_margin(self) -> float:
+        return self.max_lag - self.get_pool_lag() - self.applied_at[3]
+
     def is_lagging(self) -> bool:
-        return self.get_log_lag() > self.get_allowed_lag()
+        return self.get_log_margin() < 0
 
     def is_pool_degraded(self) -> bool:
-        return self.get_pool_lag() > self.get_allowed_lag()
+        return self.get_pool_margin() < 0
 
 
 async def open_version(files: VersionLocation, config: ServingConfig) -> LoadedVersion:
