@@ -125,15 +125,18 @@ async def run_phases(
 @click.option("--seconds", default=40.0)
 @click.option("--cut-seconds", default=15.0)
 @click.option("--round-trip", default=0.08, help="Seconds.")
-@click.option("--nodes", default=2_000_000)
-def main(rate: int, seconds: float, cut_seconds: float, round_trip: float, nodes: int) -> None:
+@click.option("--nodes", default=500_000)
+@click.option("--shards", default=4, help="Each has one server.")
+def main(rate: int, seconds: float, cut_seconds: float, round_trip: float, nodes: int, shards: int) -> None:
     population, config = Population(nodes, user_share=USER_SHARE), {"ranking": {"tune": False}}
     with contextlib.ExitStack() as stack:
-        primary, _ = stack.enter_context(start_loaded_cluster(population, config, workers=2, replicas=1))
+        primary, _ = stack.enter_context(start_loaded_cluster(population, config, workers=2, shards=shards, replicas=1))
         link, directory = stack.enter_context(SlowLink(primary.url, round_trip)), tempfile.TemporaryDirectory()
         config = config | {"log": {"follow": link.url}, "node": {"threads": 8}}
         link.is_cut = True
-        follower = stack.enter_context(LocalCluster(Path(stack.enter_context(directory)), config, replicas=1))
+        follower = stack.enter_context(
+            LocalCluster(Path(stack.enter_context(directory)), config, shards=shards, replicas=1)
+        )
         client = stack.enter_context(Client(follower.url))
         link.is_cut, start_time = False, time.monotonic()
         wait_until(lambda: client.get_status()["site"]["follow"]["phase"] == "following", "the copy", 900)
