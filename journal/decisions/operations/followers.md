@@ -57,6 +57,22 @@ nothing, and covers the routes without a version.
 ## Measurements
 
 On a busy machine, an event takes 0.1 µs to decode and 0.75 µs to encode as Parquet, so four threads encode the blocks.
+At 463,000 events/s the follower's controller takes 0.62 to 0.72 cores. A request takes 0.11 to 0.19 s, of which 0.08 are the round trip, and its commits 0.05 to 0.15 s.
+
+`benchmarks.follower --nodes 500000`, on 32 cores with a load average of 40 to 55. No run on a quiet machine exists.
+
+| Shards | Hide: p50, maximum | `lag_seconds`: p50, maximum | Flagged: follower, primary | Flagged after the cut | Catch-up, cut | Promotion |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 0.33, 0.54 s | 0.30, 0.51 s | 0%, 0% | 0.79 s | 5.7, 8 s | Stopped before its end |
+| 2 | 0.35, 1.15 s | 0.36, 0.90 s | 47%, 21% | 0.89 s | 1.8, 4 s | Stopped before its end |
+| 4 | 0.39, 1.87 s | 0.35, 2.00 s | 39%, 26% | Already flagged | 5.4, 5 s | 41 s. No write failed, and the new log had exactly the 42.9M events. |
+| 4 | 0.34, 1.81 s | 0.34, 0.59 s | 22%, 5% | 0.86 s | 5.1, 5 s | 27 s. A write failed after 10 s. |
+
+With 2 shards, the servers were still replaying beside 231,000 events/s each when we stopped. Three earlier runs, at load averages of 60 to 105, had a median
+`lag_seconds` of 0.6 to 1.9 s, and the primary flagged most of its own responses. Two of them had not caught up when we stopped.
+
+The failed write's last refusal came from a relay of the old primary, although its servers should have refused it before any upload. Writes that match
+the form of a connection's earlier write skipped that check. That is fixed, but the run was not repeated, so we don't know whether it was the only cause.
 
 ## Limits
 

@@ -157,6 +157,7 @@ class Router:
     def _handle_write(
         self, route: Route, head: WriteHead, request: HttpRequest, connection: HttpConnection, sequence: int
     ) -> None:
+        self.retriever.serving_state.read().check_primary()  # A write that matches a form is not admitted first.
         has_client_closed = date_write(request, connection)
         if connection.is_next_response(sequence):
             check_client(request, has_client_closed)
