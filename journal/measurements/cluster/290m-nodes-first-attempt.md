@@ -36,7 +36,7 @@ Kernels were compiled beforehand, with `NUMBA_CPU_NAME=znver3` and its features.
 ## Bulk load and builds
 
 The attributes took 210 s. **The bulk load saved nothing in its first two minutes:** each task unpickled an S3 client with the listing worker's endpoint, so one MinIO
-machine served all workers. Up to a third of them also missed their heartbeats, with a download thread in that unpickling. With one client per worker,
+machine served all workers. A dozen or more at a time also missed their heartbeats, with a download thread in that unpickling. With one client per worker,
 patched in during the run, the load took 90 s (52M events/s), and no worker was reported down. That probably explains the earlier runs' slow loads too.
 
 The first build took **446 s, against a limit of 104.** A limit is the larger of the tasks' CPU on 240 cores and their bytes at 383 MB/s per worker.
@@ -53,7 +53,7 @@ The first build took **446 s, against a limit of 104.** A limit is the larger of
 | `encode` | 45 | 15 | 3,699 | 56 | 36, 40, 45 | 46/6/0/5/43 | The last task took twice the median | 29 |
 | IDs, `clusters`, `item-lists` | 41 | 3 | 574 | 36 | | 42 to 82% idle | Dispatch and tails | 41 |
 
-The second build ran beside the load, and took **510 s.** Tuning added 6,146 tasks of a few milliseconds' CPU. While the 3,584 of `tune-excerpt` ran, for 151 s, workers were 74% idle,
+The second build ran beside the load, and took **510 s.** Tuning added over 6,000 short tasks. While the 3,584 of `tune-excerpt` ran, for 151 s, workers were 74% idle,
 and `pagerank` waited with them. Workers kept at least 5.2 GiB of disk and 3.2 GiB of memory free.
 
 The idle publication took **86 s,** where writing 12.9 GB takes 38. Servers' cores were 21/13/2/7/56.
@@ -91,7 +91,7 @@ At the paced rate, downloads would have taken over 6 minutes, which the budget d
 ## What stands in the way
 
 - **Late streams flag responses at the normal rate,** on servers with idle cores. One server stayed 46 s behind for minutes, with its writes to the tables taking turns
-  on one lock. A third of the servers were meanwhile late on its shard, on and off. The server with 3.8 cores stolen was late on one stream for 7 minutes.
+  on one lock. Half of the servers were meanwhile late on its shard, on and off. The server with 3.8 cores stolen was late on one stream for 7 minutes.
 - **Twenty servers can't carry the load.** Their request processes took about 2.5 of their 3 cores on average, so the slower ones refused. About one core stayed idle.
   A fourth request process is untried.
 - **The swap keeps half of the servers out of service for over 200 s,** of which the paced handover takes about half.
