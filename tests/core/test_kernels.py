@@ -56,3 +56,19 @@ mix_bits(numpy.uint64(1)); print(len(mix_bits.stats.cache_hits))"""
     with (tmp_path / "coengage/core/slots.py").open("a") as file:
         file.write("CHANGED = True\n")
     assert count_cache_hits(PYTHONPATH=str(tmp_path)) == 0
+
+
+def test_ids_need_one_specialization_which_is_loaded_without_a_long_lock():
+    """An ingest process loads it at its start. A later load would block its event loop while others hold the lock."""
+    source = """
+import filelock, pyarrow as pa
+from numba.core.registry import cpu_target
+from coengage.core.ids import hash_ids, hash_rows
+steps, context, acquire = [], cpu_target.target_context, filelock.FileLock.acquire
+context.refresh = lambda refresh=context.refresh: (steps.append("refresh"), refresh())
+filelock.FileLock.acquire = lambda *arguments, **options: (steps.append("lock"), acquire(*arguments, **options))[1]
+buffers = None, pa.py_buffer(bytes([0, 0, 0, 0, 1, 0, 0, 0])), pa.py_buffer(b"a")
+assert hash_ids(pa.array(["a"])) == hash_ids(pa.Array.from_buffers(pa.string(), 1, list(buffers)))
+print(len(hash_rows.signatures), steps[0], "lock" in steps)
+"""
+    assert subprocess.check_output([sys.executable, "-c", source], text=True).split() == ["1", "refresh", "True"]

@@ -38,7 +38,9 @@ def hash_rows(rows: Rows, seed: int) -> NDArray[np.uint64]:
 
 
 def hash_ids(ids: pa.Array | pa.ChunkedArray, seed: int = 0) -> NDArray[np.uint64]:
-    return hash_rows(Rows.from_arrow(ids), seed)
+    rows = Rows.from_arrow(ids)
+    rows.data.flags.writeable = False  # Otherwise the first immutable buffer would load a second specialization.
+    return hash_rows(rows, seed)
 
 
 def get_slots(hashes: NDArray[np.uint64]) -> NDArray[np.uint8]:

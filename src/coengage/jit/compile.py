@@ -15,6 +15,7 @@ import platformdirs
 import xxhash
 from numba import TypingError, types
 from numba.core.compiler_lock import global_compiler_lock
+from numba.core.registry import cpu_target
 
 from coengage.jit import lowering  # noqa: F401  Registers Array and Struct with numba.
 from coengage.jit.cache import KernelCache
@@ -68,6 +69,7 @@ def _compile_declared(compile_signature: Callable[[Any], Any], declared: tuple[A
 def _compile_exclusively(compile_signature: Callable[[Any], Any], lock_path: Path, signature: Any) -> Any:
     """Let one process compile a kernel while the others wait to load it, unless that process is paused."""
     with global_compiler_lock, contextlib.ExitStack() as stack:
+        cpu_target.target_context.refresh()  # A process's first one takes 0.5 s, for which no other must wait.
         with contextlib.suppress(OSError):  # A timeout, or a read-only cache.
             stack.enter_context(filelock.FileLock(lock_path, _COMPILE_LOCK_TIMEOUT))
         try:
