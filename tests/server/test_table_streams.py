@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from unittest.mock import Mock
+import itertools
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -147,18 +148,80 @@ async def test_changes_of_source_are_rate_limited(cluster, monkeypatch):
     await receiver.wait_for_streams(3)
 
 
-async def test_stream_returns_to_the_preferred_replica(cluster, monkeypatch):
+async def leave_first_replica(cluster, monkeypatch):
+    """Return that replica, the stream, and a function that applies a log read and checks for a return."""
     first, second, stream, receiver = await start_servers(cluster)
     await second.apply_log([], 2)
     await receiver.wait_for_streams(2)
-    await first.apply_log([], 2)
+    await wait_until_async(lambda: asyncio.sleep(0.01, not stream._successor), "the whole snapshot")
     monkeypatch.setattr(table_stream, "_QUIET_PERIOD", 0)
+    offsets = itertools.count(3)
+    receiver.feed.exchange._loaded.max_lag = 3600  # No replica is late from now on.
 
     async def has_returned():
-        await receiver.apply_log([], 2)
-        return stream._source.address.endswith(f":{first.http.port}")
+        offset = next(offsets)
+        for server in first, second, receiver:
+            await server.apply_log([], offset)
+        await asyncio.sleep(0.01)
+        return (stream._successor or stream._source).address.endswith(f":{first.http.port}")
 
+    return first, stream, has_returned
+
+
+@pytest.mark.parametrize("period_name", ["_AVOIDANCE_PERIOD", "_WATCH_PERIOD"])
+async def test_stream_returns_to_the_preferred_replica_only_after_both_periods(cluster, monkeypatch, period_name):
+    _, _, has_returned = await leave_first_replica(cluster, monkeypatch)
+    for name in "_AVOIDANCE_PERIOD", "_WATCH_PERIOD":
+        monkeypatch.setattr(table_stream, name, 3600 if name == period_name else 0)
+    for _ in range(30):
+        assert not await has_returned()
+    monkeypatch.setattr(table_stream, period_name, 0)
     await wait_until_async(has_returned, "the first replica")
+
+
+async def test_replica_that_is_late_while_it_is_watched_is_avoided(cluster, monkeypatch):
+    first, stream, has_returned = await leave_first_replica(cluster, monkeypatch)
+    monkeypatch.setattr(table_stream, "_WATCH_PERIOD", 3600)
+    stream._late_times.clear()
+    addresses = stream._get_replicas()
+
+    async def is_watching():
+        await has_returned()
+        return addresses[0] in stream._connections and stream._connections[addresses[0]].offset
+
+    await wait_until_async(is_watching, "an offset from the first replica")
+    stream._source.offset = 1 << 40
+    stream.set_overdue_offset(1 << 40)
+    assert stream._list_candidates() == []
+    await wait_until_async(lambda: asyncio.sleep(0.01, not first.feed.exchange._sender.subscribers), "no subscriber")
+    stream._source = None
+    assert stream._list_candidates() == addresses[::-1]
+
+
+async def start_stalled_snapshot(cluster, monkeypatch):
+    """The second replica becomes the successor of a late source, but sends no section."""
+    first, second, stream, receiver = await start_servers(cluster)
+    monkeypatch.setattr(second.feed.exchange._sender, "_send_snapshot", lambda _: asyncio.sleep(0))
+    await second.apply_log([], 2)
+    stream.set_overdue_offset(2)
+    await wait_until_async(lambda: asyncio.sleep(0.01, stream._successor), "a successor")
+    return first, second, stream, receiver
+
+
+async def test_snapshot_of_the_pool_stays_urgent_when_the_source_recovers(cluster, monkeypatch):
+    _, _, stream, _ = await start_stalled_snapshot(cluster, monkeypatch)
+    await wait_until_async(lambda: asyncio.sleep(0.01, stream._successor.generation), "the new generation")
+    stream.set_overdue_offset(0)
+    stream._successor.send_message = AsyncMock()
+    await stream._report_needs(stream._successor)
+    stream._successor.send_message.assert_awaited_with(table_sender.URGENT_START_MESSAGE)
+
+
+async def test_late_successor_is_abandoned_for_a_current_replica(cluster, monkeypatch):
+    first, _, _, receiver = await start_stalled_snapshot(cluster, monkeypatch)
+    await first.apply_log([create_chunk(["seed", "new"], 3, SECOND_SHARD_USERS[:1])], 3)
+    await receiver.wait_for_streams(3)
+    assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]
 
 
 @pytest.mark.parametrize(("late_count", "expected_offset"), [(2, 7), (3, 0)])

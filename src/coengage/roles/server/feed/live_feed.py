@@ -4,6 +4,7 @@ import asyncio
 import functools
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import TypeVar
 
 import pyarrow as pa
@@ -16,6 +17,7 @@ from coengage.log.tail.subscription import LogChunk
 from coengage.retrieval.attributes.updates import load_built_attributes
 from coengage.roles.server.feed.resources import FeedResources
 from coengage.roles.server.feed.table_exchange import TableExchange
+from coengage.roles.server.feed.write_queue import WriteQueue
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 Result = TypeVar("Result")
@@ -23,6 +25,7 @@ Result = TypeVar("Result")
 _MAX_PENDING_CHUNKS = 6  # They are in different steps of an EventWrite.
 _MAX_STEP_EVENTS = 1 << 16  # So that the steps of one large log read overlap too.
 _MAX_INLINE_EVENTS = 1000  # Under 1 ms of work. For less, the switch to a thread is a large part of the cost.
+_executor = ThreadPoolExecutor(12, "live-feed")  # Each feed has up to three calls at a time.
 
 
 class LiveFeed:
@@ -41,10 +44,11 @@ class LiveFeed:
         self._read_event_count = 0  # Of the current log read.
         self._pending: deque[asyncio.Task[None]] = deque()
         # They are fair, which keeps the order.
-        self._prepare_lock, self._user_lock, self._write_lock = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
+        self._prepare_lock, self._user_lock = asyncio.Lock(), asyncio.Lock()
+        self._writes = WriteQueue(self._get_executor)
         self._is_active = asyncio.Event()
         self._impressions, self._applied_at, self._copy_lag = resources.impressions, 0.0, 0.0
-        self.exchange = TableExchange(loaded, resources, self._writer.tables, self._write)
+        self.exchange = TableExchange(loaded, resources, self._writer.tables, self._writes)
 
     def pause(self) -> None:
         """Stop the streams, and block the next call of `apply_chunk`."""
@@ -89,12 +93,12 @@ class LiveFeed:
         await self._is_active.wait()
         if chunk.hides.num_rows:
             await self._wait_for_pending_chunks(0)
-            await self._write(await _call(lambda: self._writer.prepare_hides(chunk.hides), False))
+            await self._writes.write_log(await self._call(lambda: self._writer.prepare_hides(chunk.hides), False))
         if chunk.attributes.num_rows:
             await self._apply_in_background(lambda: self._apply_attributes(chunk))
         if chunk.deletions.num_rows:
             await self._wait_for_pending_chunks(0)
-            await self._write(lambda: self._writer.apply_deletions(chunk.deletions))
+            await self._writes.write_log(lambda: self._writer.apply_deletions(chunk.deletions))
         self._read_event_count += chunk.events.num_rows
         for start in range(0, chunk.events.num_rows, _MAX_STEP_EVENTS):
             events = chunk.events.slice(start, _MAX_STEP_EVENTS)
@@ -136,17 +140,14 @@ class LiveFeed:
             applied_at, copied_until = min(applied_at, limit), min(copied_until, limit - self._impressions.copy_lag)
         self._loaded.set_applied_time(applied_at, applied_at - copied_until)
 
-    async def _write(self, write: Callable[[], None], is_inline: bool = False) -> None:
-        """Call `write` after all earlier ones, even if this is cancelled."""
+    def _get_executor(self) -> Executor | None:
+        """Requests preempt the default executor's threads. After the replay, the flag depends on this work."""
+        return _executor if self._loaded.is_replayed() else None
 
-        async def write_in_thread() -> None:
-            async with self._write_lock:
-                await asyncio.to_thread(write)
-
-        if is_inline and not self._write_lock.locked():
-            write()
-        else:
-            await asyncio.shield(write_in_thread())
+    async def _call(self, function: Callable[[], Result], is_inline: bool) -> Result:
+        if is_inline:
+            return function()
+        return await asyncio.get_running_loop().run_in_executor(self._get_executor(), function)
 
     async def _wait_for_pending_chunks(self, max_count: int) -> None:
         while len(self._pending) > max_count:
@@ -164,18 +165,14 @@ class LiveFeed:
 
     async def _apply_attributes(self, chunk: LogChunk) -> None:
         async with self._prepare_lock:
-            write = await _call(lambda: self._writer.prepare_attributes(chunk.attributes), False)
-        await self._write(write)
+            write = await self._call(lambda: self._writer.prepare_attributes(chunk.attributes), False)
+        await self._writes.write_log(write)
 
     async def _apply_events(self, events: pa.Table, is_inline: bool) -> None:
         async with self._prepare_lock:
             arguments = events, self._clock.get_time_ms(), self._previous_read_ms, self._choose_thread_count()
-            write = await _call(lambda: self._writer.prepare_events(*arguments), is_inline)
-            await self._write(write.add_items, is_inline)
+            write = await self._call(lambda: self._writer.prepare_events(*arguments), is_inline)
+            await self._writes.write_log(write.add_items, is_inline)
         async with self._user_lock:
-            await _call(write.write_users, is_inline)
-        await self._write(write.write_tables, is_inline)
-
-
-async def _call(function: Callable[[], Result], is_inline: bool) -> Result:
-    return function() if is_inline else await asyncio.to_thread(function)
+            await self._call(write.write_users, is_inline)
+        await self._writes.write_log(write.write_tables, is_inline)

@@ -11,8 +11,9 @@ from coengage.core.tasks import cancel_tasks
 from coengage.live.pool import PROTECTED_SECONDS
 from coengage.live.table_writer import TableWriter
 from coengage.roles.server.feed.resources import FeedResources
-from coengage.roles.server.feed.table_sender import TableSender, Write, Writes
+from coengage.roles.server.feed.table_sender import TableSender
 from coengage.roles.server.feed.table_stream import TableStream
+from coengage.roles.server.feed.write_queue import WriteQueue
 from coengage.roles.server.versions.loaded_version import LoadedVersion
 
 _MAX_HEAD_COUNT = 1000
@@ -21,14 +22,17 @@ _RETURN_INTERVAL = 10.0  # Streams take turns to return to their preferred repli
 _OVERDUE_SHARE = 0.35  # Of `pool_max_lag`. A stream that is this late changes its source before responses degrade.
 # Of `pool_max_lag`: how far its successor must be ahead. Under overload, all replicas are a little late in turn.
 _LEAD_SHARE = 0.3
+_ABANDON_SHARE = 2.0  # Of `pool_max_lag`: the lag at which a successor's snapshot is cancelled.
 _HANDOVER_TIMEOUT, _HANDOVER_POLL_INTERVAL = 120.0, 0.1
 
 
 class TableExchange:
     """It is paused until `resume` is called."""
 
-    def __init__(self, loaded: LoadedVersion, resources: FeedResources, tables: TableWriter, write: Write) -> None:
-        self._loaded, self._resources, self._tables, self._writes = loaded, resources, tables, Writes.from_write(write)
+    def __init__(
+        self, loaded: LoadedVersion, resources: FeedResources, tables: TableWriter, writes: WriteQueue
+    ) -> None:
+        self._loaded, self._resources, self._tables, self._writes = loaded, resources, tables, writes
         self._sender: TableSender | None = None  # Set while subscribers are accepted.
         self._sender_key = 0, loaded.shard
         self._streams = [
@@ -84,7 +88,7 @@ class TableExchange:
         """Call this when the log is applied up to `offset`, by a read that started at `read_at`."""
         previous_count, self._activity_count = self._activity_count, self._tables.activity_count
         is_small = self._activity_count - previous_count <= _MAX_INLINE_ACTIVITIES
-        await self._writes.log(self._tables.merge_counters, is_small)
+        await self._writes.write_log(self._tables.merge_counters, is_small)
         self._heads.append((offset, read_at, copy_lag))
         self._update_pool_time()
         self._review_sources()
@@ -114,6 +118,7 @@ class TableExchange:
     def _review_sources(self) -> None:
         """If many streams are late, this server or its link is slow, and snapshots would only add to its work."""
         overdue_offset = self._get_head_offset(_OVERDUE_SHARE * self._loaded.max_lag)
+        abandon_offset = self._get_head_offset(_ABANDON_SHARE * self._loaded.max_lag)
         late_count = sum(stream.is_behind(overdue_offset) for stream in self._streams)
         for number, stream in enumerate(self._streams):
             stream.may_return = late_count == 0 and number == int(read_clock() / _RETURN_INTERVAL) % len(self._streams)
@@ -121,6 +126,7 @@ class TableExchange:
                 stream.set_overdue_offset(0)
             else:
                 stream.set_overdue_offset(overdue_offset, self._get_successor_offset(stream))
+                stream.abandon_successor(abandon_offset)
 
     def _get_successor_offset(self, stream: TableStream) -> int:
         """Return the offset of the log read that started _LEAD_SHARE after the first one that the source lacks."""

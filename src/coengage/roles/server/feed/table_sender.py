@@ -9,8 +9,7 @@ import asyncio
 import contextlib
 import math
 from collections import deque
-from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
@@ -21,6 +20,7 @@ from coengage.live.frame_encoding import encode_frame
 from coengage.live.frame_writer import FrameWriter
 from coengage.live.frames import Frame
 from coengage.live.table_writer import TableWriter
+from coengage.roles.server.feed.write_queue import WriteQueue
 
 TABLES_PATH = "/v1/live-tables"
 START_MESSAGE, URGENT_START_MESSAGE = "start", "start urgently"
@@ -29,35 +29,6 @@ _PACED_BYTES_PER_SECOND = 60e6  # Of the snapshots of all shards together, befor
 CONNECT_TIMEOUT = 2.0
 _MAX_QUEUED_BYTES, _MAX_QUEUED_FRAMES = 64 << 20, 1000  # A subscriber that is further behind needs another snapshot.
 MAX_INLINE_BYTES = 200_000  # Of a frame. That is under 1 ms of work.
-
-# `write(function, is_inline)` calls `function` after all earlier writes of the live state, even if it is cancelled.
-Write = Callable[[Callable[[], None], bool], Awaitable[None]]
-
-
-def lower_priority(write: Write) -> Write:
-    """Return a `Write` whose calls enter `write` one at a time, so that other writes wait for at most one of them.
-
-    A call that is cancelled before its turn doesn't happen.
-    """
-    lock = asyncio.Lock()
-
-    async def write_in_turn(function: Callable[[], None], is_inline: bool) -> None:
-        async with lock:
-            await write(function, is_inline)
-
-    return write_in_turn
-
-
-class Writes(NamedTuple):
-    """By priority. A late read of the log makes the server late for all its subscribers, who then ask for snapshots."""
-
-    log: Write
-    frames: Write
-    snapshots: Write
-
-    @staticmethod
-    def from_write(write: Write) -> "Writes":
-        return Writes(write, frames := lower_priority(write), lower_priority(frames))
 
 
 class _Subscriber:
@@ -91,7 +62,9 @@ class _Subscriber:
 
 
 class TableSender:
-    def __init__(self, tables: TableWriter, clock: SteadyClock, writes: Writes, is_busy: Callable[[], bool]) -> None:
+    def __init__(
+        self, tables: TableWriter, clock: SteadyClock, writes: WriteQueue, is_busy: Callable[[], bool]
+    ) -> None:
         self._tables, self._frames, self._clock, self._writes = tables, FrameWriter(tables), clock, writes
         self._is_busy = is_busy
         self.subscribers: set[_Subscriber] = set()
@@ -108,7 +81,7 @@ class TableSender:
         """Call this whenever a read of the log has been applied, up to `offset`."""
         self._has_urgent_changes = True
         while self._has_urgent_changes:
-            await self._writes.log(
+            await self._writes.write_log(
                 lambda: self._queue_changes(offset), is_small and self._frame_size <= MAX_INLINE_BYTES
             )
             self._notify_subscribers()
@@ -145,7 +118,7 @@ class TableSender:
             is_complete = section is None
 
         while not is_complete and not subscriber.receiver.done():
-            await self._writes.snapshots(queue_section, False)
+            await self._writes.write_snapshot(queue_section)
             await subscriber.send_frames(lambda: subscriber.is_urgent or not self._is_busy(), due_time)
 
     def _queue_changes(self, offset: int) -> None:

@@ -27,8 +27,8 @@ from coengage.roles.server.feed.table_sender import (
     START_MESSAGE,
     TABLES_PATH,
     URGENT_START_MESSAGE,
-    Writes,
 )
+from coengage.roles.server.feed.write_queue import WriteQueue
 
 _CONNECT_INTERVAL = 0.05  # Between replicas, so that the first in the order of preference usually wins.
 _RETRY_DELAY = 0.1
@@ -36,6 +36,9 @@ _REPORT_INTERVAL = 0.25
 _PING_INTERVAL = 2.0  # A connection ends after twice this time without a message.
 # A change of source doubles the delay before the next. After a quiet period, the preferred replica is tried again.
 _MIN_CHANGE_DELAY, _MAX_CHANGE_DELAY, _QUIET_PERIOD = 0.25, 16.0, 30.0
+# A stream returns only to a replica that it has watched for the first period, and has not seen late for the second.
+_WATCH_PERIOD, _AVOIDANCE_PERIOD = 5.0, 300.0
+_MAX_INLINE_MESSAGE_BYTES = 500_000  # Decoding that takes about 1 ms.
 
 
 @dataclass(eq=False)
@@ -44,6 +47,8 @@ class _Connection:
     generation: int = 0
     offset: int = 0
     is_waiting: bool = True  # For the replica, and not for this server's writes.
+    is_urgent: bool = False  # The source is late, or was during the pool's part of this successor's snapshot.
+    start_time: float = field(default_factory=read_clock)
     task: asyncio.Task[None] = field(init=False)
     socket: aiohttp.ClientWebSocketResponse = field(init=False)
 
@@ -54,7 +59,12 @@ class _Connection:
 
 class TableStream:
     def __init__(
-        self, tables: TableWriter, shard: int, resources: FeedResources, writes: Writes, on_progress: Callable[[], None]
+        self,
+        tables: TableWriter,
+        shard: int,
+        resources: FeedResources,
+        writes: WriteQueue,
+        on_progress: Callable[[], None],
     ) -> None:
         self.shard, self._tables, self._reader = shard, tables, FrameReader(tables, shard)
         self._resources, self._writes, self._on_progress = resources, writes, on_progress
@@ -66,6 +76,7 @@ class TableStream:
         self._source: _Connection | None = None
         self._successor: _Connection | None = None
         self._retry_times: dict[str, float] = {}
+        self._late_times: dict[str, float] = {}  # By address: when a replica was last late, within _AVOIDANCE_PERIOD.
         self._unreachable_addresses: set[str] = set()
         self._change_time, self._change_delay = -math.inf, 0.0
         self._has_work = asyncio.Event()
@@ -83,8 +94,21 @@ class TableStream:
     def set_overdue_offset(self, offset: int, successor_offset: int = 0) -> None:
         """A source is late if it has not sent `offset`. Its successor must also have sent `successor_offset`."""
         self._overdue_offset, self._successor_offset = offset, max(successor_offset, offset)
+        now = read_clock()
+        self._late_times = {key: time for key, time in self._late_times.items() if now < time + _AVOIDANCE_PERIOD}
+        for connection in self._connections.values():
+            if self.applied_offset and connection.offset and self._is_late(connection):
+                self._late_times[connection.address] = now
         if self._list_candidates():
             self._has_work.set()
+
+    def abandon_successor(self, min_offset: int) -> None:
+        """Start again with another replica if the successor has not sent `min_offset`, while the source is current."""
+        source, successor = self._source, self._successor
+        if source and successor and successor.is_waiting and successor.offset < min_offset:
+            has_alternative = any(address != successor.address for address in self._get_replicas())
+            if has_alternative and source.offset >= max(self._overdue_offset, min_offset):
+                successor.task.cancel()
 
     def start(self, version: int) -> asyncio.Task[None]:
         self._version = version
@@ -108,7 +132,9 @@ class TableStream:
 
     async def _report_needs(self, successor: _Connection) -> None:
         """A snapshot is urgent only while responses depend on it."""
-        is_urgent = self.applied_offset and (self._source is None or self._is_late(self._source))
+        is_late = self._source is not None and self._is_late(self._source)
+        successor.is_urgent = is_late or (successor.is_urgent and not self._reader.has_snapshot(POOL))
+        is_urgent = self.applied_offset and (self._source is None or successor.is_urgent)
         await successor.send_message(URGENT_START_MESSAGE if is_urgent else START_MESSAGE)
         if self._source:
             await self._source.send_message(KEEP_MESSAGE)
@@ -123,11 +149,12 @@ class TableStream:
         source, replicas, quiet_seconds = self._source, self._get_replicas(), read_clock() - self._change_time
         if self._successor:
             return []
-        if source is None or source.address not in replicas:
-            return replicas
-        if not ((self._is_late(source) or self.is_incomplete()) and quiet_seconds >= self._change_delay):
-            replicas = replicas[:1] if self.may_return and quiet_seconds >= _QUIET_PERIOD else []
-        return [address for address in replicas if address != source.address]
+        if source and source.address in replicas:
+            if not ((self._is_late(source) or self.is_incomplete()) and quiet_seconds >= self._change_delay):
+                may_return = self.may_return and quiet_seconds >= _QUIET_PERIOD and replicas[0] not in self._late_times
+                replicas = replicas[:1] if may_return else []
+            replicas = [address for address in replicas if address != source.address]
+        return sorted(replicas, key=lambda address: self._late_times.get(address, -math.inf))
 
     def _update_connections(self, candidates: Sequence[str]) -> None:
         for connection in self._connections.values():
@@ -164,7 +191,8 @@ class TableStream:
             return True
         if self._is_late(source):
             return frame.offset >= self._successor_offset
-        return frame.offset >= self._overdue_offset and not frame.is_incomplete
+        is_watched = self.is_incomplete() or read_clock() >= connection.start_time + _WATCH_PERIOD
+        return is_watched and frame.offset >= self._overdue_offset and not frame.is_incomplete
 
     async def _follow_replica(self, connection: _Connection) -> None:
         """Apply frames until the connection fails or is cancelled."""
@@ -188,6 +216,8 @@ class TableStream:
                         await self._apply_frame(connection, message)
                     elif self._can_succeed(connection, frame := decode_frame(message)):
                         await self._start_snapshot(connection, frame)
+                    else:
+                        connection.offset = max(connection.offset, frame.offset)
 
     def _update_clock_difference(self, request_time_ms: int, sender_time_ms: int) -> None:
         """Keep the difference unless the round trip disproves it. Live states start at the cluster's time."""
@@ -201,7 +231,7 @@ class TableStream:
         self._successor, self._change_time, connection.offset = connection, read_clock(), frame.offset
         self._has_work.set()
         await self._report_needs(connection)
-        await self._writes.frames(self._reader.start_generation, False)
+        await self._writes.write_frame(self._reader.start_generation)
         connection.generation = self._reader.generation
 
     async def _apply_frame(self, connection: _Connection, message: bytes) -> None:
@@ -209,10 +239,10 @@ class TableStream:
             self._tables.set_clock(max(self._resources.clock.get_time_ms(), self._tables.shard.live.clock.now_ms))
             self._reader.apply_frame(frame, connection.generation, self._clock_difference)
 
-        connection.is_waiting, is_small = False, len(message) <= MAX_INLINE_BYTES
+        connection.is_waiting, is_small = False, len(message) <= _MAX_INLINE_MESSAGE_BYTES
         frame = decode_frame(message) if is_small else await asyncio.to_thread(decode_frame, message)
         self._deletion_offset = max(self._deletion_offset, frame.deletion_offset)
-        write = self._writes.snapshots if frame.is_snapshot else self._writes.frames
+        write = self._writes.write_snapshot if frame.is_snapshot else self._writes.write_frame
         await write(apply_frame, not frame.is_snapshot and frame.get_size() <= MAX_INLINE_BYTES)
         connection.offset, connection.is_waiting = max(connection.offset, frame.offset), True
         if connection is self._successor and self._reader.has_snapshot():
