@@ -23,6 +23,7 @@ from coengage.evaluation.synthetic import Population
 from coengage.index.encoded_ids import encode_ids
 from coengage.jit.types import Array, UInt8, UInt32, get_dtype
 from coengage.live.activities import FIRST_OF_PAIR, KEYS_PER_ACTIVITY, Activity
+from coengage.live.feedback.state import NO_FEEDBACK
 from coengage.live.frame_encoding import decode_frame, encode_frame
 from coengage.live.frame_reader import FrameReader
 from coengage.live.frame_writer import FrameWriter
@@ -46,7 +47,7 @@ def create_tables(population, shard, shard_count, live_file):
         branch_count=branch_count,
         get_item_counts=list,
     )
-    live, _ = map_live_state(files, shard, live_file.path, 900, LiveLimits(256 << 20))
+    live, _ = map_live_state(files, shard, live_file.path, 900, LiveLimits(256 << 20), NO_FEEDBACK)
     manifest = SimpleNamespace(shard_count=shard_count)
     (tables := TableWriter(SimpleNamespace(live=live, number=shard, manifest=manifest, files=files))).set_clock(
         1000 * START_TIME
