@@ -198,12 +198,23 @@ async def test_replica_that_is_late_while_it_is_watched_is_avoided(cluster, monk
     assert stream._list_candidates() == addresses[::-1]
 
 
+async def test_late_source_stays_late_while_its_frame_is_applied(cluster, monkeypatch):
+    """Otherwise each of its frames would close the connections to the other replicas."""
+    _, _, stream, _ = await start_servers(cluster)
+    monkeypatch.setattr(table_stream, "_LATE_PERIOD", 3600)
+    stream._late_times.clear()
+    for is_waiting, candidate_count in (False, 0), (True, 1), (False, 1):
+        stream._source.is_waiting = is_waiting
+        stream.set_overdue_offset(2)
+        assert len(stream._list_candidates()) == candidate_count
+
+
 async def start_stalled_snapshot(cluster, monkeypatch):
     """The second replica becomes the successor of a late source, but sends no section."""
     first, second, stream, receiver = await start_servers(cluster)
     monkeypatch.setattr(second.feed.exchange._sender, "_send_snapshot", lambda _: asyncio.sleep(0))
     await second.apply_log([], 2)
-    stream.set_overdue_offset(2)
+    await wait_for_subscriber(second, stream, 2)
     await wait_until_async(lambda: asyncio.sleep(0.01, stream._successor), "a successor")
     return first, second, stream, receiver
 
@@ -218,7 +229,8 @@ async def test_snapshot_of_the_pool_stays_urgent_when_the_source_recovers(cluste
 
 
 async def test_late_successor_is_abandoned_for_a_current_replica(cluster, monkeypatch):
-    first, _, _, receiver = await start_stalled_snapshot(cluster, monkeypatch)
+    first, second, _, receiver = await start_stalled_snapshot(cluster, monkeypatch)
+    cluster.servers.remove(second)  # So that the stream cannot choose it again.
     await first.apply_log([create_chunk(["seed", "new"], 3, SECOND_SHARD_USERS[:1])], 3)
     await receiver.wait_for_streams(3)
     assert get_response(receiver, seed_items=[b"seed"], sources=U2U2I)["items"] == ["new"]

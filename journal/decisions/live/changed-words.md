@@ -31,7 +31,7 @@ complete, the new offset counts alone, unless it passes a deletion. Counter part
 
 A displaced server leaves the routes 5 s before it unloads, and [later if its subscribers need that](#swaps-and-bursts).
 
-**Priorities.** All writes of the tables share one lock. The server's own log waits for at most one frame, and frames for at most one section of a snapshot. With a fair
+**Priorities.** All writes of the tables share one queue. The server's own log waits for at most one frame, and frames for at most one section of a snapshot. With a fair
 lock, [40 servers never left a cycle](../../measurements/cluster/150m-nodes-on-changed-words.md#what-broke) of late sources and snapshots.
 
 ## Measurements
@@ -114,6 +114,28 @@ A campaign of 5 faults during swaps of 8 servers (seed 13, 70,583 operations) ha
 
 **Two faults that a review found.** A shard counted an item's live events in one byte, and assumed that an item with 256 has a counter part. If another item had taken that row, deleting the
 version's users blocked the item. A small hash table now has the carries. And a replica whose log had lost a deletion flagged its own responses, but not those of its subscribers.
+
+## One slow replica flagged a third of the cluster
+
+With 290M nodes on 40 separate machines, 463,000 events/s and no fault, 5% of the routed and 30% of the plain responses had the flag. One server with idle cores trailed five of its nine streams
+by up to 46 s. Its kernels took 0.3 cores, and its threads 0.8. A third of all servers reported its shard as late again and again, although three replicas were healthy.
+During a swap, which saturated the request processes, 56% and 66% had the flag, and handovers took about 100 s. The causes below come from reading the code.
+
+| Cause | Change |
+| --- | --- |
+| A stream returned to its preferred replica after 30 s, if one frame of it was current. | It watches that replica for 5 s first, and not within 300 s of seeing it late. It tries other candidates in the order in which they were last late. |
+| A successor's offset limits the stream's, and nothing replaced a slow successor. | One that is late by twice `pool_max_lag`, beside a current source, is cancelled. |
+| A source did not count as late while one of its frames was applied, which closed the connections to other replicas. One server was late on one stream for 7 minutes. | It stays late for 1 s. |
+| A snapshot was paced again whenever its late source recovered for a moment. | It stays urgent until the pool is complete. |
+| The write lock was held across two thread handoffs and several turns of the event loop per frame. | One thread runs all queued writes. Messages of up to 500 kB are decoded on the event loop. |
+| Writes ran at niceness 10, and so did the parallel writers that such a thread had started. | After the replay, they have the process's priority. |
+
+With nine backlogged streams of that size and an event loop that is a third busy, the queue applied 225 to 246 frames/s, against 164 to 205 (three alternating runs on a shared machine).
+`benchmarks.server_faults slow`, for 80 s at 50,000 events/s, flagged 4.6% before and 2.5% after all changes but the third. Each is one run beside a test suite, so that shows no gain. None of this has run on the separate machines.
+
+A frame still takes about twice its uncontended time, probably in waits for the GIL. Translating keys in one kernel gained nothing measurable, and `store_parts` already prefetches. Counter parts are half of a receiver's time.
+They are not dropped when it is behind, because nothing would send them again, and not deferred, because they must precede a later deletion's parts. A lower `RECEIVED_BYTES_PER_SECOND` is the remaining way to shed them.
+The cost of avoiding replicas is that more streams may cross zones.
 
 ## Options and wrong guesses
 

@@ -38,6 +38,9 @@ _PING_INTERVAL = 2.0  # A connection ends after twice this time without a messag
 _MIN_CHANGE_DELAY, _MAX_CHANGE_DELAY, _QUIET_PERIOD = 0.25, 16.0, 30.0
 # A stream returns only to a replica that it has watched for the first period, and has not seen late for the second.
 _WATCH_PERIOD, _AVOIDANCE_PERIOD = 5.0, 300.0
+_LATE_PERIOD = (
+    1.0  # A source stays late for this long while its frames are applied, so that other replicas can connect.
+)
 _MAX_INLINE_MESSAGE_BYTES = 500_000  # Decoding that takes about 1 ms.
 
 
@@ -97,7 +100,7 @@ class TableStream:
         now = read_clock()
         self._late_times = {key: time for key, time in self._late_times.items() if now < time + _AVOIDANCE_PERIOD}
         for connection in self._connections.values():
-            if self.applied_offset and connection.offset and self._is_late(connection):
+            if self.applied_offset and connection.is_waiting and 0 < connection.offset < offset:
                 self._late_times[connection.address] = now
         if self._list_candidates():
             self._has_work.set()
@@ -143,7 +146,8 @@ class TableStream:
         return self._resources.shards.get_addresses(self._version, self.shard)
 
     def _is_late(self, source: _Connection) -> bool:
-        return source.offset < self._overdue_offset and source.is_waiting
+        was_late = read_clock() < self._late_times.get(source.address, -math.inf) + _LATE_PERIOD
+        return source.offset < self._overdue_offset and (source.is_waiting or was_late)
 
     def _list_candidates(self) -> Sequence[str]:
         source, replicas, quiet_seconds = self._source, self._get_replicas(), read_clock() - self._change_time
