@@ -131,7 +131,7 @@ During a swap, which saturated the request processes, 56% and 66% had the flag, 
 | Writes ran at niceness 10, and so did the parallel writers that such a thread had started. | After the replay, they have the process's priority. |
 
 With nine backlogged streams of that size and an event loop that is a third busy, the queue applied 225 to 246 frames/s, against 164 to 205 (three alternating runs on a shared machine).
-`benchmarks.server_faults slow`, for 80 s at 50,000 events/s, flagged 4.6% before and 2.5% after all changes but the third. Each is one run beside a test suite, so that shows no gain. None of this has run on the separate machines.
+`benchmarks.server_faults slow`, for 80 s at 50,000 events/s, flagged 4.6% before, 2.5% after all changes but the third, and none after all. Each is one run beside a test suite, whose load varied. None of this has run on the separate machines.
 
 A frame still takes about twice its uncontended time, probably in waits for the GIL. Translating keys in one kernel gained nothing measurable, and `store_parts` already prefetches. Counter parts are half of a receiver's time.
 They are not dropped when it is behind, because nothing would send them again, and not deferred, because they must precede a later deletion's parts. A lower `RECEIVED_BYTES_PER_SECOND` is the remaining way to shed them.
