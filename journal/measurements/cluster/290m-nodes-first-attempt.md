@@ -79,7 +79,7 @@ They kept at least 4.9 GiB of memory free throughout. We didn't measure a fixed 
 
 ### The swap
 
-At the paced rate, downloads would have taken over 6 minutes, which the budget didn't allow. So we stopped the requests for 44 s, and the first half was selected in that pause.
+At the paced rate, downloads would have taken 6 minutes on average, and 16 on the slowest server, which the budget didn't allow. So we stopped the requests for 44 s, and the first half was selected in that pause.
 
 | Seconds after the version was pending | Of the 20 servers of the first half |
 | --: | --- |
@@ -92,9 +92,11 @@ At the paced rate, downloads would have taken over 6 minutes, which the budget d
 
 - **Late streams flag responses at the normal rate,** on servers with idle cores. One server stayed 46 s behind for minutes, with its writes to the tables taking turns
   on one lock. Half of the servers were meanwhile late on its shard, on and off. The server with 3.8 cores stolen was late on one stream for 7 minutes.
-- **Twenty servers can't carry the load.** Their request processes took about 2.5 of their 3 cores on average, so the slower ones refused. About one core stayed idle.
-  A fourth request process is untried.
-- **The swap keeps half of the servers out of service for over 200 s,** of which the paced handover takes about half.
+  [Later changes](../../decisions/live/changed-words.md) address that, and have not run on these machines.
+- **Twenty servers can't carry the load.** Their three request processes took 1.6 to 2.5 cores, and 0.9 to 2.0 cores stayed idle, so they refused before the machine was full.
+  A fourth request process is untried, and we don't know which queue refused.
+- **The swap keeps half of the servers out of service for over 200 s,** of which the paced handover takes about half. Those servers had 3.3 to 5.4 idle cores,
+  and forwarded almost nothing, because plain clients choose ready servers.
 - **A cycle takes over 20 minutes:** 8.5 for the build, over 6 for paced downloads, and two halves of the swap. Two publications in 30 minutes need the first build to precede the load, and faster downloads.
 - **The clients need 24 machines,** and S3 its own. With 12, a client's tunnel thread took 0.6 to 0.95 cores for its JSON.
 - **The budget.** With those clients the cluster has 600 cores. Everything up to the first version took 115 core-hours.
