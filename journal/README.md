@@ -39,6 +39,7 @@ and link its successor from its first paragraph.
 - [One copy of intermediate files](decisions/build/single-copies.md)
 - [A worker's cache of operand rows](decisions/build/row-cache.md)
 - [What a large build still waited for](decisions/build/large-build-costs.md)
+- [Dispatch and recomputation at 290M nodes](decisions/build/dispatch-rate.md)
 
 ### Ranking
 

@@ -1,5 +1,7 @@
 """A replay on an excerpt of a version gives the results of a replay on the whole version."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
@@ -57,3 +59,17 @@ def test_placeholders_keep_the_ranks_of_the_replayed_items(versions, monkeypatch
     overlaps = [np.isin(row[row != other_item], found) for row, found in zip(expected.items, result.items, strict=True)]
     assert np.concatenate(overlaps).mean() > 0.95
     assert np.mean(result.items != other_item) == pytest.approx(np.mean(expected.items != other_item), rel=0.05)
+
+
+def test_batches_of_steps_write_the_same_files_in_fewer_tasks(versions, monkeypatch):
+    directory, _, sharded = versions
+    events = create_replay_log(
+        POPULATION.generate_live_events(300, END_TIME_MS + 1, 60_000, 0).cast(EVENT_SCHEMA)
+    ).events
+    executor = mock.Mock(wraps=LocalExecutor(store := LocalStore(directory, "batches"), 2), store=store)
+    files = excerpt.write_replayed_ids(store, events, np.ones(len(events), np.bool_))
+    expected = excerpt.write_excerpt(executor, sharded, *files)
+    monkeypatch.setattr("coengage.build.task_batches.MIN_BATCH_COUNT", 1)
+    assert excerpt.write_excerpt(executor, sharded, *files) == expected
+    name, _, _, task_count = executor.run_stage.call_args.args
+    assert name == "tune-excerpt" and task_count < len(expected.shard_files[0])

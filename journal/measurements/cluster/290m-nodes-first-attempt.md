@@ -54,7 +54,7 @@ The first build took **446 s, against a limit of 104.** A limit is the larger of
 | IDs, `clusters`, `item-lists` | 41 | 3 | 574 | 36 | | 42 to 82% idle | Dispatch and tails | 41 |
 
 The second build ran beside the load, and took **510 s.** Tuning added over 6,000 short tasks. While the 3,584 of `tune-excerpt` ran, for 151 s, workers were 74% idle,
-and `pagerank` waited with them. Workers kept at least 5.2 GiB of disk and 3.2 GiB of memory free.
+and `pagerank` waited with them ([causes](../../decisions/build/dispatch-rate.md)). Workers kept at least 5.2 GiB of disk and 3.2 GiB of memory free.
 
 The idle publication took **86 s,** where writing 12.9 GB takes 38. Servers' cores were 21/13/2/7/56.
 

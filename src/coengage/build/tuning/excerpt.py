@@ -2,7 +2,7 @@
 
 The excerpt has the replayed users, their events' items, the lists of the queries' seeds, and all cluster lists. Nodes
 keep their order. Any other item only competes with those, so it shares an index with others: that of a placeholder.
-Each task reads one file of the version and keeps no copy, so no worker needs space in proportion to the graph.
+Each step reads one file of the version and keeps no copy, so no worker needs space in proportion to the graph.
 """
 
 import math
@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from coengage.build.executor import Executor, Store
 from coengage.build.tables import read_columns, restore_columns, slice_ids, write_columns
+from coengage.build.task_batches import run_short_tasks
 from coengage.core.array_file import Arrays
 from coengage.core.errors import UnavailableError
 from coengage.core.files import FileReference
@@ -33,7 +34,7 @@ from coengage.retrieval.graph_reads import read_degrees, read_ids, read_lists, r
 
 PLACEHOLDER_COUNT = 1 << 21  # Two of a query's 2,000 candidates share one about once. A smaller graph keeps all items.
 
-Step = Callable[..., Any]  # A task's function, whose first argument is the Store.
+Step = Callable[..., Any]  # Its first argument is the Store. A task runs a batch of steps.
 
 
 class LostVersionError(Exception):
@@ -201,7 +202,7 @@ def _run_step(store: Store, inputs: tuple[Sequence[Step], dict[str, Any]], task:
 
 
 def _run_steps(executor: Executor, name: str, steps: Sequence[Step], **shared_arguments: Any) -> list[Any]:
-    results = executor.run_stage(name, _run_step, (steps, shared_arguments), len(steps))
+    results = run_short_tasks(executor, name, _run_step, (steps, shared_arguments), len(steps))
     for result in results:
         if isinstance(result, LostVersionError):
             raise result
