@@ -54,7 +54,7 @@ class FeedbackWorkload:
 def run_faults(directory, seed, has_swaps):
     directory.mkdir()
     CONFIGS["feedback"], generator = CONFIG, random.Random(seed)
-    node_counts = NODE_COUNTS | {"servers": 6, "workers": 1}
+    node_counts = NODE_COUNTS | {"servers": 6, "workers": 2}
     deployment = create_isolated_deployment(directory, "feedback", node_counts, shard_count=3)
     if has_swaps:
         force_swaps(deployment)
