@@ -18,12 +18,14 @@ class FloodWorkload(Workload):
             await asyncio.wait_for(self._fill_live_memory(), RECOVERY_TIMEOUT)
         await super()._change_version(index)
 
-    async def _read_problems(self):
+    async def _read_problems(self, endpoints=()):
         def summarize_status(status):
             return {"problems": " ".join(status["problems"])}
 
         await asyncio.sleep(0.25)
-        while not (result := await self._send_request("problems", 0, "/v1/status", summarize=summarize_status)):
+        while not (
+            result := await self._send_request("problems", 0, "/v1/status", endpoints, summarize=summarize_status)
+        ):
             await asyncio.sleep(0.25)
         return result["problems"]
 
@@ -33,7 +35,8 @@ class FloodWorkload(Workload):
             events = dataset.generate_flood_events(batch := next(batches))
             await self._write_until_saved("flood", batch, "/v1/events", events, timeout=30)
         fault.result = {"during_switch": False, "removed_at": read_time()}
-        while "degraded" in await self._read_problems():
-            pass
+        for endpoint in self._endpoints:  # Only the servers of the flooded shards report it.
+            while "degraded" in await self._read_problems([endpoint]):
+                pass
         fault.result["recovered_at"] = read_time()
         self._recorder.append_operation(fault)

@@ -155,3 +155,76 @@ a quarter of its streams late changes no source before a connection's timeout of
 A later campaign with wraps, on the source of 75311a01, timed out through an error of its workload. That waited for a version beyond a deletion, although the server's own build had
 cut the log after the wrap, and ended the flag in 5 s. The checks `publication`, `wrap_recovery` and `degradation` failed for that reason, and the others passed on 90,244 operations.
 The workload is corrected, but has not run since.
+
+# Third check: the kernel hop, feedback, storage changes and followers
+
+A tester who wrote none of the changes since 16ceb5ad repeated the check, at load averages between 9 and 72. No run lost or repeated a write, mixed versions,
+went backward, or showed a hidden, seen or disliked item without the flag. No campaign had `--max-stall-seconds`.
+
+## Three bugs
+
+Each fix has a test that fails without it.
+
+| Bug | Found by | Cause | Fix |
+| --- | --- | --- | --- |
+| With several URLs in `log.follow`, a promotion stayed in `retiring` | The first run of `promotion.py` | The link used the client's rule to require a primary, which a retired primary refuses. The tests had one URL. | bb59c350 |
+| After an outage of the link, a follower's flag could end up to 1 s early | Reading | The newest read's copy lag also counted for the older times of the pool and the impressions. | 99b90cde |
+| Ingest processes stalled once each, for 2 to 20 s, and one was killed | `availability`, twice, beside the test suite | The first Arrow batch loaded a second specialization of `hash_rows` on the event loop. Each starting process held that kernel's file lock for 0.6 s, during numba's initialization. | 38c0af30: one specialization, and a lock of 7 ms |
+
+The stall first looked like the machine's load, and a trace of opened files with JSON bodies showed no late load. It recurred with a watchdog, whose 22 stack dumps were all in
+that lock. After the fix, the trace shows no opened file with Arrow batches either. The campaign then passed `availability`, but on a quieter machine.
+
+## Promises
+
+The checks above cover the old promises, now through the kernel hop. Two scripts in [promise_check](../../experiments/promise_check) add these:
+
+| Promise | Check |
+| --- | --- |
+| An impression or dislike excludes its item within `pool_max_lag`, until the user's deletion, and excludes no other item | `feedback`, `other_items`: each unflagged response shows the state of all 60 items |
+| A follower counts its lag from the primary's times | The same, and `hides`, on the follower's responses |
+| `promote` loses no write, and write IDs keep their outcomes | `saved_once`, `final_hides`, `final_attributes`, `final_feedback` |
+| It never leaves two clusters that accept writes, or lowers a client's version | `one_primary`, `monotonic_versions` |
+| `promote --force` names the writes that may be missing, and the old primary keeps them | `saved_once` |
+
+## Campaigns of the third check
+
+| Source | Options | Seed | Faults | Operations | Failed cases |
+| --- | --- | --- | --- | --- | --- |
+| 66cc9ccd | `--shards 3 --servers 6 --wraps --write-ids`; faults of servers | 21 | 8 | 53,207 | 0 |
+| 66cc9ccd | `--zones --shards 3 --servers 6` | 23 | 5 | 70,841 | 0 |
+| With the followers' fixes | `set_campaign` | 24 | 10 | 71,326 | 1 of `availability` (1) |
+| With the followers' fixes | `--swaps --shards 3 --servers 9 --rollbacks`; faults of servers | 22 | 6 | 92,937 | 12 of `availability` (the stall), 160 of `swap_capacity` (2) |
+| The same, with a watchdog | The same | 22 | 0 | 23,243 | 12 and 94, likewise |
+| 1c93ccac | The same | 22 | 0 | 35,609 | 155 of `swap_capacity` (2) |
+| 1c93ccac | `--busy --shards 3 --servers 6`; faults of servers, shards and an ingest process | 25 | 6 | 86,431 | 0 |
+| 1c93ccac | `--config small_memory`; faults of servers; it ended before the flood | 26 | 2 | 13,263 | 0 |
+| 1c93ccac | The same, with the flood | 27 | 6 | 37,319 | 3 of `degradation` (3) |
+| 1c93ccac | The same, with the corrected workload | 27 | 5 | 31,770 | 0 |
+
+In most runs, `shard_isolation`, `failover` or `freshness` had no case. Only the run with `--busy` gave all three one.
+
+1. **Slowness.** Both servers were slow for a second without a fault. A hide waited for 0.66 s, the opposite write passed it, and it got the 503 that keeps their order.
+2. **An error of the check and the manual.** With 3 replicas, one half of a swap is a single server, so 3 of 9 were ready, and never fewer. The check needs an even number of
+   replicas. The manual now says that the half is rounded down. In the run with faults, 7 reads of the Python client failed after the kill of such a server, as documented.
+3. **An error of the workload.** The flags were right: the flood had overwritten that user's event. But a flood now reaches one shard, and the workload took the status of another for
+   the recovery. It now waits for every server.
+
+| Script | Run |
+| --- | --- |
+| `promotion.py`, seeds 2 and 3 | 5 planned and 2 forced promotions, between 2 and 3 shards, with 26 kills, pauses and cuts of the link. No call of the Python client failed. Of 35,467 responses, 6,987 had the flag, whose need was not checked. The forced ones left 312 of the tracked events only on the old primary, all after the printed time. |
+| `feedback_faults.py`, `swaps`, seed 31 | 3 shards, 4 faults in swaps, rollbacks, and a change to 1 shard and back: 31,294 responses |
+| `feedback_faults.py`, `servers`, seed 32 | 10 faults of servers' files, clocks and networks: 32,987 responses |
+
+## Changed tests since 16ceb5ad
+
+- The changes for slow machines keep their assertions. `send_unhedged_events` and the backfill in `test_import_faults.py` only prevent a second copy. The interrupted import now proves that it was incomplete.
+- No campaign has a weight below 0 any more, so only the scripts and `test_feed_tutorial.py` have dislikes under faults.
+- The flood of `small_memory` now wraps the ring, and no longer fills the table of new IDs.
+- `test_server_memory_is_that_of_the_measured_run` takes that run's division as an input, so it no longer tests the planner's.
+- An operand's error may be 4.9% instead of 4.7% on small indexes, and is tighter on large ones.
+- Of the four mutations that follow moved code, `unflagged_neighbors` and `deleted_neighbor` were run, and each failed its check.
+
+## Not checked in the third check
+
+The binary response under faults; retractions, an archive or retention on a follower under faults; a storage change on a follower; TLS between clusters; separate machines.
+A load balancer in `log.follow` stops routing to a retired primary, so that promotion can stay in `retiring` until `log.follow` is removed. That follows from reading, and was not run.
