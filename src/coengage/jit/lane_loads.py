@@ -62,7 +62,6 @@ def _emit_permutation(builder: Any, vector: Any, indexes: Any) -> Any:
 # permute_lanes(vector, indexes) returns `vector[indexes % LANE_COUNT]`.
 permute_lanes = define_intrinsic(VECTOR(VECTOR, VECTOR), _emit_permutation)
 # Both take an address and a bit mask. The other lanes are 0, and their memory need not be readable.
-load_byte_lanes = define_intrinsic(VECTOR(types.int64, types.int64), partial(_emit_load, 8))
 load_word_lanes = define_intrinsic(VECTOR(types.int64, types.int64), partial(_emit_load, 32))
 
 
