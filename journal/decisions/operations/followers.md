@@ -59,7 +59,7 @@ nothing, and covers the routes without a version.
 On a busy machine, an event takes 0.1 µs to decode and 0.75 µs to encode as Parquet, so four threads encode the blocks.
 At 463,000 events/s the follower's controller takes 0.62 to 0.72 cores. A request takes 0.11 to 0.19 s, of which 0.08 are the round trip, and its commits 0.05 to 0.15 s.
 
-`benchmarks.follower --nodes 500000`, on 32 cores with a load average of 40 to 55. No run on a quiet machine exists.
+`benchmarks.follower --nodes 500000`, on 32 cores with a load average of 40 to 55. [Later runs](#on-an-idle-machine) had an idle machine.
 
 | Shards | Hide: p50, maximum | `lag_seconds`: p50, maximum | Flagged: follower, primary | Flagged after the cut | Catch-up, cut | Promotion |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -72,7 +72,21 @@ With 2 shards, the servers were still replaying beside 231,000 events/s each whe
 `lag_seconds` of 0.6 to 1.9 s, and the primary flagged most of its own responses. Two of them had not caught up when we stopped.
 
 The failed write's last refusal came from a relay of the old primary, although its servers should have refused it before any upload. Writes that match
-the form of a connection's earlier write skipped that check. That is fixed, but the run was not repeated, so we don't know whether it was the only cause.
+the form of a connection's earlier write skipped that check. That is fixed, and no write failed in the two complete runs below, which are too few to exclude another cause.
+
+### On an idle machine
+
+`benchmarks.follower --seconds 20 --cut-seconds 8` at 169e31a9, with 4 shards, on an AMD EPYC with 32 vCPUs that ran nothing else. Its host had other tenants.
+
+| vCPU wait | Hide: p50, maximum | `lag_seconds`: p50, maximum | Flagged after the cut | Catch-up | Promotion | Writes during it: p99, maximum | First copy of 8M events |
+| --: | --- | --- | --- | --- | --- | --- | --- |
+| 326 s | 0.32, 0.36 s | 0.24, 0.36 s | 0.83 s | 3.5 s | 38.8 s | 1.52, 2.28 s | 3.8 s |
+| 39 s | 0.33, 0.37 s | 0.22, 0.39 s | 0.82 s | 3.1 s | 26.6 s | 0.80, 1.14 s | 4.6 s |
+
+The runs had 63 and 60 hides. Neither cluster flagged a response before the cut, and the follower's controller took 0.38 cores. The new logs had exactly the 43.1M and 37.6M acknowledged events.
+
+A run between these two, with 738 s of vCPU wait, reached our timeout of 220 s, and its output was lost. The complete runs took 201 and 189 s,
+so it may only have been slower, but a hang is not excluded.
 
 ## Limits
 

@@ -74,8 +74,28 @@ and costs 2 plain requests. On pruned lists its hop reads more.
 
 ## The whole cluster
 
-**The comparison with 0.5.1 on 10M nodes is not measured.** Its one attempt filled the disk while both commits built their graphs. Before that, 100 of 100 rankings of commit 8ecc1f51
-equalled the reference. [The last comparison](default-serving-on-format-7.md#with-the-ring-and-changed-words) therefore stands, and the changes above take about 3% off a plain request's engine.
+**On 10M nodes, 169e31a9 gives a fifth fewer responses per CPU-second than 0.5.1 (53f2f02).** The goal was twice as many.
+
+    python -m benchmarks.serving --directory c
+    python -m benchmarks.serving --directory c --python "$PWD/.venv/bin/python" --rate 60000 --rate 80000 --rate 100000 --seconds 5
+
+Each commit built and tuned its own graph with the first command, one after the other, because concurrent builds had filled the disk. `FIRST_BUILD_MAX_DELAY` was 600 in both checkouts,
+so that each built once. The second command ran three times per commit, alternately, on an idle AMD EPYC with 32 vCPUs and at most 3 s of vCPU wait per run.
+The settings were the defaults, with 8 shards, routing clients, JSON and 1.85 events per request. No request or event batch failed.
+After its build, 100 of 100 rankings of 169e31a9 equalled the reference. That check was skipped for 0.5.1, and recall was not compared.
+
+| Requests/s | Commit | Responses per CPU-second | p50, ms | p99, ms | Median µs in request, main and other processes |
+| --: | --- | --- | --- | --- | --- |
+| 60,000 | 53f2f02 | 12,370; 13,178; 12,174 | 2.6; 2.4; 2.7 | 8.0; 8.0; 7.7 | 59.2, 17.3, 4.5 |
+| 60,000 | 169e31a9 | 9,941; 10,972; 9,851 | 3.3; 2.7; 3.5 | 10.1; 9.5; 9.8 | 66.3, 27.0, 7.3 |
+| 80,000 | 53f2f02 | 13,384; 14,342; 13,552 | 3.9; 3.4; 3.8 | 11.0; 9.2; 11.0 | 55.2, 15.0, 3.5 |
+| 80,000 | 169e31a9 | 11,351; 10,758; 10,785 | 4.7; 5.8; 6.3 | 13.2; 15.7; 15.7 | 62.8, 24.1, 5.5 |
+| 100,000 | 53f2f02 | 13,898; 14,383; 14,103 | 25.2; 16.2; 22.4 | 36.0; 34.9; 36.0 | 52.6, 15.3, 3.0 |
+| 100,000 | 169e31a9 | 11,729; 11,053; 11,029 | 11.0; 14.8; 14.8 | 27.6; 33.9; 31.0 | 61.3, 23.9, 5.1 |
+
+The ratios of the medians are 0.80, 0.80 and 0.78, and the ranges don't overlap. At 80,000 requests/s, the highest of these rates with a p99 under 30 ms in every run, a response costs about 19 µs more:
+9 in the main processes, 8 in the request processes and 2 in the others, which now include the ingest processes. The causes are not isolated.
+In [the untuned comparison on 1M nodes](default-serving-on-format-7.md#with-the-ring-and-changed-words), the request processes were equal.
 
 One profile of `benchmarks.serving` on 1M nodes, without tuning, at 30,000 requests/s on the overloaded machine:
 
